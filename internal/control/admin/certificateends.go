@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -22,15 +23,43 @@ var endMetric = describe("certificate_end_timestamp_seconds", "When the authorit
 const inUseFor = 25 * time.Hour
 
 // Callers remembers the certificate that each caller of an operator last showed.
-type Callers struct{ last sync.Map }
+type Callers struct {
+	last sync.Map
+	// renewed has the end of the certificate that this operator last gave each.
+	renewed sync.Map
+}
 
 type shown struct{ at, ends time.Time }
 
-func (c *Callers) note(cert *x509.Certificate, now time.Time) {
-	if id, err := pki.IdentityOf(cert); err == nil && id.Role.Among(pki.Admin, pki.Viewer, pki.Platform, pki.Agent) {
-		c.last.Store(id, shown{now, cert.NotAfter})
+// NoteRenewal takes a certificate that a caller has been given. Its open connections go on showing the old one.
+func (c *Callers) NoteRenewal(signed pki.Signed) {
+	if cert, id, err := pki.ReadCertificate(signed.Cert); err == nil {
+		c.renewed.Store(id, cert.NotAfter)
 	}
 }
+
+// noting notes each call before it passes it on.
+func (c *Callers) noting(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c.note(r.TLS.PeerCertificates[0], time.Now()) {
+			w.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// note reports whether the caller should connect again. A machine or gateway uses what it was last given. A person's
+// program may have a copy that is never renewed, and only a new connection shows that.
+func (c *Callers) note(cert *x509.Certificate, now time.Time) (reconnect bool) {
+	id, err := pki.IdentityOf(cert)
+	if err != nil || !id.Role.Among(pki.Admin, pki.Viewer, pki.Platform, pki.Agent) {
+		return false
+	}
+	c.last.Store(id, shown{now, cert.NotAfter})
+	return !isPart(id) && now.After(pki.RenewalOf(cert))
+}
+
+func isPart(id pki.Identity) bool { return id.Role.Among(pki.Platform, pki.Agent) }
 
 func (c *Callers) list(context.Context, rpc.None) (all []pki.Identity, _ error) {
 	for id := range c.last.Range {
@@ -42,9 +71,13 @@ func (c *Callers) list(context.Context, rpc.None) (all []pki.Identity, _ error) 
 func (c *Callers) collect(now time.Time, gauge func(*prometheus.Desc, int, ...string)) {
 	for key, value := range c.last.Range {
 		if id, last := key.(pki.Identity), value.(shown); now.Sub(last.at) < inUseFor {
+			if end, ok := c.renewed.Load(id); ok && isPart(id) && end.(time.Time).After(last.ends) {
+				last.ends = end.(time.Time)
+			}
 			gauge(endMetric, int(last.ends.Unix()), string(id.Role), id.Name)
 		} else {
 			c.last.CompareAndDelete(key, value)
+			c.renewed.Delete(key)
 		}
 	}
 }

@@ -90,7 +90,7 @@ var grantsNothing = []string{api.Ping.Path, api.ExchangeMoves.Path, api.SignCert
 
 // Guard has an operator with a new disk read the ledger, and so who was revoked, before it does anything for a person.
 func (d Deps) Guard(next http.Handler) http.Handler {
-	return rpc.Guarded(next, func(r *http.Request) error {
+	return rpc.Guarded(d.Callers.noting(next), func(r *http.Request) error {
 		cert := r.TLS.PeerCertificates[0]
 		caller, _ := pki.IdentityOf(cert) // each method refuses a bad one
 		if caller.Role.Among(pki.Admin, pki.Provisioner, pki.Joining) && !slices.Contains(grantsNothing, r.URL.Path) && !d.Credentials.KnowsRevoked() {
@@ -98,7 +98,6 @@ func (d Deps) Guard(next http.Handler) http.Handler {
 				return err
 			}
 		}
-		d.Callers.note(cert, time.Now())
 		return nil
 	})
 }

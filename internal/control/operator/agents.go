@@ -83,7 +83,11 @@ func (o *Operator) openGate(ctx context.Context, r ledger.Record, v fleet.Volume
 func (o *Operator) sign(ctx context.Context, request api.SignRequest) (pki.Signed, error) {
 	caller := rpc.Caller(ctx)
 	if request.Volume == "" {
-		return o.Authority.Renew(request.PublicKey, rpc.CallerCertificate(ctx))
+		signed, err := o.Authority.Renew(request.PublicKey, rpc.CallerCertificate(ctx))
+		if err == nil {
+			o.callers.NoteRenewal(signed)
+		}
+		return signed, err
 	}
 	if caller.Role != pki.Agent || !o.inventory.holds(fleet.MachineID(caller.Name), request.Volume) {
 		return pki.Signed{}, fleet.Refuse(fleet.Mismatch, "%s does not have the volume %s", caller, request.Volume)

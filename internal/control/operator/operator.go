@@ -113,6 +113,8 @@ type Operator struct {
 	// lateBackups and failedTrials are those of the whole fleet.
 	failedTrials atomic.Pointer[[]backup.Cluster]
 	lateBackups  atomic.Pointer[map[fleet.ClusterUID]time.Duration]
+
+	callers admin.Callers
 }
 
 // Run runs a replica until ctx ends.
@@ -169,7 +171,7 @@ func Run(ctx context.Context, cfg Config) error {
 	api.VerifyBackups.Handle(mux, o.verifyBackups)
 	api.AskOwner.Handle(mux, o.assessHere)
 	setup := api.Setup{Operators: cfg.Zones, Lease: cfg.Lease, BackupURL: cfg.Backups.URL, BackupEvery: cfg.Backups.Every, BackupKeep: cfg.Backups.Keep}
-	deps := admin.Deps{Setup: setup, OperatorAddresses: cfg.Peers, Credentials: cfg.Credentials, Callers: new(admin.Callers), Backups: o.backups, BackUp: o.backUpNow, LendBackups: access.lend, Unrestorable: o.unrestorable, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Sight: o.hints.sightAt, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
+	deps := admin.Deps{Setup: setup, OperatorAddresses: cfg.Peers, Credentials: cfg.Credentials, Callers: &o.callers, Backups: o.backups, BackUp: o.backUpNow, LendBackups: access.lend, Unrestorable: o.unrestorable, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Sight: o.hints.sightAt, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
 	people := admin.Mount(mux, deps)
 	adoptions := o.mountAdopter(mux, people)
 

@@ -34,9 +34,13 @@ func (d Dir) Deadlines() (renew, expiry time.Time) {
 	if err != nil || time.Now().Before(pair.Leaf.NotBefore) {
 		return renew, expiry
 	}
-	expiry = pair.Leaf.NotAfter
-	life := max(expiry.Sub(pair.Leaf.NotBefore)-backdate, 0)
-	return expiry.Add(-life / 3), expiry
+	return RenewalOf(pair.Leaf), pair.Leaf.NotAfter
+}
+
+// RenewalOf is when a certificate is two thirds through its life.
+func RenewalOf(cert *x509.Certificate) time.Time {
+	life := max(cert.NotAfter.Sub(cert.NotBefore)-backdate, 0)
+	return cert.NotAfter.Add(-life / 3)
 }
 
 // UntilRenewal is how long to wait before trying, or looking, again.

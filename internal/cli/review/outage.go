@@ -94,7 +94,7 @@ func Testified(c fleet.Certificate) (names []string) {
 // merge adds what the agents timed. It widens the outage that it overlaps, since an operator sees
 // nothing while it has no ledger.
 func merge(outages []Outage, name fleet.ClusterName, timed fleet.Outage) []Outage {
-	i := slices.IndexFunc(outages, func(o Outage) bool { return o.Ongoing || o.UpAt.After(timed.From) })
+	i := slices.IndexFunc(outages, func(o Outage) bool { return o.Ongoing || !o.UpAt.Before(timed.From) })
 	if i < 0 {
 		i = len(outages)
 	}

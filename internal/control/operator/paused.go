@@ -79,8 +79,7 @@ func (o *Operator) noteBlock(ctx context.Context, r ledger.Record, noticed time.
 	was, outage := r.DownSince, o.hints.outage(r.Cluster)
 	switch s := o.hints.survey(r.Cluster); {
 	case look.Block == nil && r.Phase == fleet.Open && r.Dispute == "" && !s.Down() && !s.Barred:
-		r.DownSince = time.Time{}
-		r.NoteOutage(outage)
+		r.EndOutage(outage)
 	case was.IsZero() && (look.Block != nil || !s.MayServe() || s.Barred):
 		r.DownSince = outage.Began(noticed)
 	}

@@ -233,21 +233,3 @@ func (s *Survey) countMember(c *fleet.Cluster, m *fleet.Member, hint *message.Vo
 	s.Barred = s.Barred || hint.Barred
 	s.Mistuned = s.Mistuned || hint.Tuning != c.Spec.Tuning || hint.Bloated
 }
-
-// Outage is the latest time in which no voter served. The agents time it, since the operators may have
-// been down too.
-func Outage(c fleet.Cluster, now time.Time, sight Sight) fleet.Span {
-	spans := make([]fleet.Span, 0, len(c.Members))
-	for _, m := range c.Members {
-		if m.Role != fleet.Voter {
-			continue
-		}
-		seen := sight(m.Machine, m.Volume)
-		span := fleet.Span{From: seen.OutFrom.Time(), To: seen.OutTo.Time()}
-		if seen.State >= Suspect && seen.Serving {
-			span = fleet.Span{From: now.Add(seen.Outlived - seen.Age).UTC()}
-		}
-		spans = append(spans, span)
-	}
-	return fleet.CommonSpan(spans)
-}

@@ -28,6 +28,17 @@ func (s Span) Began(noticed time.Time) time.Time {
 	return noticed
 }
 
+// Since returns the part of a span from some time on, which is zero if it was over by then.
+func (s Span) Since(t time.Time) Span {
+	if s.From.IsZero() || !s.To.IsZero() && !s.To.After(t) {
+		return Span{}
+	}
+	if s.From.Before(t) {
+		s.From = t
+	}
+	return s
+}
+
 // Outage is a span that is over, and the generation that served after it.
 type Outage struct {
 	Span
@@ -60,7 +71,7 @@ func CommonSpan(voters []Span) (common Span) {
 
 // LacksOutage reports whether a span is over, is long enough, and is not on record yet.
 func (c Cluster) LacksOutage(s Span) bool {
-	return !s.To.IsZero() && s.To.Sub(s.From) >= leastOutage && (len(c.Outages) == 0 || s.From.After(c.Outages[len(c.Outages)-1].To))
+	return !s.From.IsZero() && !s.To.IsZero() && s.To.Sub(s.From) >= leastOutage && (len(c.Outages) == 0 || s.From.After(c.Outages[len(c.Outages)-1].To))
 }
 
 // NoteOutage puts a span on record, if the record lacks it.
@@ -68,4 +79,13 @@ func (c *Cluster) NoteOutage(s Span) {
 	if c.LacksOutage(s) {
 		c.Outages = append(slices.Clone(c.Outages[max(0, len(c.Outages)-maxOutages+1):]), Outage{s, c.Opened})
 	}
+}
+
+// EndOutage notes that the open generation is not down. The operators' date stands in for a beginning that no agent saw.
+func (c *Cluster) EndOutage(s Span) {
+	if s.From.IsZero() {
+		s.From = c.DownSince
+	}
+	c.NoteOutage(s)
+	c.DownSince = time.Time{}
 }

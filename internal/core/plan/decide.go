@@ -216,7 +216,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	p.out.Certificate = &fleet.Certificate{
 		Rules:   evidence.Rules,
 		Cluster: old.Spec.Name, Generation: next.Generation, At: p.Now, By: p.Operator,
-		DownSince: cmp.Or(old.DownSince, p.before[Condition{timer: down}]), Case: withoutHints(c), Origin: origin, Why: why, Override: override,
+		DownSince: cmp.Or(old.DownSince, p.Outage.Began(p.before[Condition{timer: down}])), Case: withoutHints(c), Origin: origin, Why: why, Override: override,
 	}
 	next.Losses = old.Losses.After(*p.out.Certificate, setAside...)
 	if override != nil {

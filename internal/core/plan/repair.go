@@ -3,7 +3,6 @@ package plan
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
@@ -13,7 +12,7 @@ import (
 
 // withQuorum brings an open generation that takes writes to its full size.
 func (p *planner) withQuorum(quorum message.MemberState) {
-	p.next.DownSince = time.Time{}
+	p.next.EndOutage(p.Outage)
 	p.adopt(quorum.Membership)
 	p.replaceBadLeader()
 	voters := len(quorum.Membership.Voters())

@@ -1,0 +1,38 @@
+package detect
+
+import (
+	"time"
+
+	"requorum/internal/core/fleet"
+)
+
+// Outage is the latest time in which no voter served. The agents time it, since the operators may have
+// been down too. It has only an end if the record has the cluster down, and every agent that is heard has started since.
+func Outage(c fleet.Cluster, now time.Time, sight Sight) fleet.Span {
+	spans := make([]fleet.Span, 0, len(c.Members))
+	heard, sawBeginning, firstServed := false, false, now.UTC()
+	for _, m := range c.Members {
+		if m.Role != fleet.Voter {
+			continue
+		}
+		seen := sight(m.Machine, m.Volume)
+		span := fleet.Span{From: seen.OutFrom.Time(), To: seen.OutTo.Time()}
+		if seen.State >= Suspect && seen.Serving {
+			span = fleet.Span{From: now.Add(seen.Outlived - seen.Age).UTC()}
+		} else if seen.Known && seen.State < Suspect {
+			heard, sawBeginning = true, sawBeginning || !span.From.IsZero()
+			if !span.To.IsZero() && span.To.Before(firstServed) {
+				firstServed = span.To
+			}
+		}
+		spans = append(spans, span)
+	}
+	common := fleet.CommonSpan(spans)
+	if n := len(c.Openings); n > 0 { // the cluster had other voters before, which may have served
+		common = common.Since(c.Openings[n-1].At)
+	}
+	if common.To.IsZero() && !c.DownSince.IsZero() && heard && !sawBeginning {
+		return fleet.Span{To: firstServed}
+	}
+	return common
+}

@@ -31,6 +31,8 @@ const (
 type Client struct {
 	operators []string
 	http      *http.Client
+	// access is the directory that Open read, if any.
+	access string
 	// last is the operator that answered last.
 	last atomic.Int64
 }
@@ -116,10 +118,11 @@ func change[T any](ctx context.Context, c *Client, r request) (none T, _ error) 
 // do asks each operator in turn, until one answers or refuses.
 func do[T any](ctx context.Context, c *Client, r request) (none T, _ error) {
 	failures := []error{errors.New("no operator could do it")}
-	for i, first := 0, int(c.last.Load()); i < len(c.operators) && ctx.Err() == nil; i++ {
+	operators := c.addresses()
+	for i, first := 0, int(c.last.Load()); i < len(operators) && ctx.Err() == nil; i++ {
 		var reply T
-		which := (first + i) % len(c.operators)
-		err := c.ask(ctx, c.operators[which], r, &reply)
+		which := (first + i) % len(operators)
+		err := c.ask(ctx, operators[which], r, &reply)
 		if err == nil || refused(err) {
 			c.last.Store(int64(which))
 			return reply, err

@@ -11,10 +11,29 @@ import (
 )
 
 // Open returns a client with the addresses and the strongest credentials in a directory that
-// `requorum credentials` wrote. It reads the certificate for each connection, so a renewal takes effect.
+// `requorum credentials` wrote. It reads the certificate for each connection, so a renewal takes effect,
+// and the addresses for each call, so an operator's move does.
 func Open(dir string) (*Client, error) {
 	access := filepath.Join(dir, "access")
-	text, err := os.ReadFile(filepath.Join(access, "operators.json"))
+	operators, err := operatorsIn(access)
+	if err != nil {
+		return nil, err
+	}
+	for _, role := range []string{"admin", "provisioner", "viewer"} {
+		config, err := configIn(filepath.Join(access, role))
+		if err == nil {
+			c := New(operators, config)
+			c.access = access
+			return c, nil
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return nil, fmt.Errorf("%s holds no credentials", dir)
+}
+
+func operatorsIn(dir string) ([]string, error) {
+	text, err := os.ReadFile(filepath.Join(dir, "operators.json"))
 	if err != nil {
 		return nil, err
 	}
@@ -22,15 +41,17 @@ func Open(dir string) (*Client, error) {
 	if err := json.Unmarshal(text, &fleet); err != nil {
 		return nil, fmt.Errorf("the operators' addresses in %s: %w", dir, err)
 	}
-	for _, role := range []string{"admin", "provisioner", "viewer"} {
-		config, err := configIn(filepath.Join(access, role))
-		if err == nil {
-			return New(fleet.Operators, config), nil
-		} else if !errors.Is(err, os.ErrNotExist) {
-			return nil, err
+	return fleet.Operators, nil
+}
+
+// addresses returns those that the client's directory has now, or else those that it began with.
+func (c *Client) addresses() []string {
+	if c.access != "" {
+		if present, err := operatorsIn(c.access); err == nil {
+			return present
 		}
 	}
-	return nil, fmt.Errorf("%s holds no credentials", dir)
+	return c.operators
 }
 
 func configIn(dir string) (*tls.Config, error) {

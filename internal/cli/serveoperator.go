@@ -81,8 +81,13 @@ func certify(site hosts.Site, p hosts.Part) (address string, _ error) {
 		return "", err
 	}
 	address, valid := p.Operator.Peers[fleet.OperatorID(creds.Identity.Name)], creds.Hosts
-	if host, _, err := net.SplitHostPort(address); err == nil && !slices.Contains(valid, host) {
-		valid = []string{host}
+	// Other parts go on checking its first host. Callers of the API check the one that they dial.
+	home, err := founding.Home(site, address)
+	if err != nil {
+		return "", err
+	}
+	if first, _, err := net.SplitHostPort(address); err == nil && (!slices.Contains(valid, first) || !slices.Contains(valid, home)) {
+		valid = slices.Compact([]string{first, home})
 	} else if !site.Expired() {
 		return address, nil
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"time"
 
 	"requorum/internal/wire/api"
@@ -34,6 +35,14 @@ func FollowMoves(ctx context.Context, client *http.Client, creds *pki.Credential
 	period := movesEvery
 	if creds.Identity.Role == pki.Operator {
 		period = operatorMovesEvery
+		// A replacement tells them all at once, since a command asks only one.
+		var telling sync.WaitGroup
+		defer telling.Wait()
+		call, cancel := context.WithTimeout(ctx, silentAfter)
+		defer cancel()
+		for _, operator := range operators {
+			telling.Go(func() { _ = api.LearnMoves(call, client, operator, creds.Dir) }) // each has its turn below too
+		}
 	}
 	for turn, tick := rand.N(len(operators)), time.Tick(period); ctx.Err() == nil; turn++ {
 		call, cancel := context.WithTimeout(ctx, silentAfter)

@@ -219,6 +219,7 @@ func (c *Client) ping(ctx context.Context) <-chan pong {
 			_, err := api.Ping.Call(ctx, c.http, operator, rpc.None{})
 			if err == nil && !c.located.Load() {
 				unlearned := api.LearnMoves(ctx, c.http, operator, c.creds.Dir) // this operator will do without them
+				_ = c.relist()                                                  // the directory may be read-only
 				c.located.Store(unlearned == nil || errors.Is(unlearned, rpc.ErrNoSuchCall))
 			}
 			pongs <- pong{operator, err}

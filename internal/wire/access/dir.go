@@ -3,11 +3,14 @@
 package access
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
@@ -38,6 +41,8 @@ func (d directory) tenant(name fleet.ClusterName) pki.Dir {
 type addresses struct {
 	Version   int      `json:"version"`
 	Operators []string `json:"operators"`
+	// First has the first address of each of those that has moved, which remains its name.
+	First map[string]string `json:"first,omitempty"`
 }
 
 // Write gives dir the operators' host:port addresses, and admin and viewer credentials in a
@@ -57,7 +62,7 @@ func WriteRoles(dir string, operators []string, authority *pki.Authority, person
 			return err
 		}
 	}
-	return d.writeOperators(operators)
+	return d.writeOperators(operators, nil)
 }
 
 // Grant makes out a directory that reaches the same fleet as dir, with one person's credentials and
@@ -85,17 +90,34 @@ func Grant(dir, out, authorityDir string, id pki.Identity) (pki.Dir, error) {
 	if err := authority.Issue(to.person(id.Role), id); err != nil {
 		return "", err
 	}
-	return to.person(id.Role), errors.Join(to.writeOperators(operators), rpc.MovesOf(from.person(pki.Admin)).Teach(to.person(id.Role)))
+	moves := from.moves()
+	return to.person(id.Role), errors.Join(to.writeOperators(operators, moves), moves.Teach(to.person(id.Role)))
 }
 
-func (d directory) writeOperators(operators []string) error {
-	text, err := json.MarshalIndent(addresses{formatVersion, operators}, "", "  ")
+// writeOperators takes their first addresses, and lists their present ones, for callers of the API.
+func (d directory) writeOperators(operators []string, moves rpc.Moves) error {
+	stored := addresses{Version: formatVersion, First: map[string]string{}}
+	for _, first := range operators {
+		present := moves.Follow(first)
+		if slices.ContainsFunc(operators, func(other string) bool { return other != first && moves.Follow(other) == present }) {
+			present = first // a move has yet to be learned, and no name must be lost meanwhile
+		}
+		stored.Operators = append(stored.Operators, present)
+		if present != first {
+			stored.First[present] = first
+		}
+	}
+	text, err := json.MarshalIndent(stored, "", "  ")
 	if err != nil {
 		return err
+	}
+	if had, _ := os.ReadFile(d.addresses()); bytes.Equal(bytes.TrimSpace(had), text) {
+		return nil
 	}
 	return durable.WriteFile(d.addresses(), append(text, '\n'), 0o644)
 }
 
+// readOperators returns their first addresses.
 func (d directory) readOperators() ([]string, error) {
 	text, err := os.ReadFile(d.addresses())
 	if errors.Is(err, os.ErrNotExist) {
@@ -113,6 +135,9 @@ func (d directory) readOperators() ([]string, error) {
 	}
 	if len(stored.Operators) == 0 {
 		return nil, fmt.Errorf("%s names no operator", d.addresses())
+	}
+	for i, present := range stored.Operators {
+		stored.Operators[i] = cmp.Or(stored.First[present], present)
 	}
 	return stored.Operators, nil
 }

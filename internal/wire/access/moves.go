@@ -28,10 +28,29 @@ func (c *Client) Moves() rpc.Moves { return rpc.MovesOf(c.creds.Dir) }
 
 // Learn keeps moves that no operator could tell it of, for each of the person's roles.
 func (c *Client) Learn(moves rpc.Moves) error {
-	for _, role := range []pki.Role{pki.Admin, pki.Provisioner, pki.Viewer} {
+	for _, role := range personRoles {
 		if err := moves.Teach(c.dir.person(role)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
+	}
+	return c.relist()
+}
+
+var personRoles = []pki.Role{pki.Admin, pki.Provisioner, pki.Viewer}
+
+// moves returns the latest that any of the person's roles has learned.
+func (d directory) moves() rpc.Moves {
+	all := rpc.Moves{}
+	for _, role := range personRoles {
+		all.Add(rpc.MovesOf(d.person(role)))
+	}
+	return all
+}
+
+// relist brings the directory's list of operators up to date with their moves.
+func (c *Client) relist() error {
+	if moves := c.dir.moves(); len(moves) > 0 {
+		return c.dir.writeOperators(c.operators, moves)
 	}
 	return nil
 }

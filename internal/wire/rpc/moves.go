@@ -34,6 +34,16 @@ func MovesOf(part pki.Dir) Moves {
 	return moves
 }
 
+// Add takes in the moves that are later than its own, and reports whether there were any.
+func (m Moves) Add(more Moves) (news bool) {
+	for address, move := range more {
+		if move.At > m[address].At {
+			m[address], news = move, true
+		}
+	}
+	return news
+}
+
 var learning sync.Mutex
 
 // Teach gives a part the moves that are later than its own.
@@ -43,13 +53,8 @@ func (m Moves) Teach(part pki.Dir) error {
 	}
 	learning.Lock()
 	defer learning.Unlock()
-	known, news := MovesOf(part), false
-	for address, move := range m {
-		if move.At > known[address].At {
-			known[address], news = move, true
-		}
-	}
-	if !news {
+	known := MovesOf(part)
+	if !known.Add(m) {
 		return nil
 	}
 	text, _ := json.Marshal(known) // it has only strings and numbers

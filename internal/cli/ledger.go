@@ -53,6 +53,9 @@ func ledgerStatusCommand(g *globals) *cobra.Command {
 				table.flush()
 			})
 			if !slices.ContainsFunc(all, func(s ledger.Status) bool { return s.Role == "leader" || s.Role == "follower" }) {
+				if i := slices.IndexFunc(all, func(s ledger.Status) bool { return s.Denied }); i >= 0 {
+					return fleet.Refuse(fleet.Denied, "the ledger's state is unknown, since %s and your credentials don't accept each other: %s", all[i].Address, all[i].Why)
+				}
 				return advisedError{errors.New("the ledger has no quorum"), g.command("ledger --help")}
 			}
 			return err

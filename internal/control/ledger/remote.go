@@ -27,6 +27,8 @@ type Status struct {
 	Role   string         `json:"role"`
 	Why    string         `json:"why,omitempty"`
 	Member fleet.MemberID `json:"member,omitempty"`
+	// Denied is set if it is silent only because it and the caller don't accept each other's certificates.
+	Denied bool `json:"denied,omitempty"`
 	// Waits is set if it has a quorum and lacks places. Why then says the same.
 	Waits *Wait `json:"waits,omitempty"`
 	// Places hold the ledger's floor. A new one is listed once it counts.
@@ -90,7 +92,7 @@ func (r Remote) Status(ctx context.Context) []Status {
 				all[i], err = status.Call(ctx, r.Client, address, rpc.None{})
 			}
 			if err != nil {
-				all[i] = Status{Role: silent, Why: err.Error()}
+				all[i] = Status{Role: silent, Why: err.Error(), Denied: rpc.BadCertificate(err)}
 			}
 			all[i].Address = operator
 		})

@@ -66,8 +66,9 @@ func (v consoleView) Status(ctx context.Context) (any, error) {
 	v.g.showBanner(&banner, status)
 	return struct {
 		api.Status
-		Banner string `json:"banner"`
-	}{status, banner.String()}, err
+		Banner   string `json:"banner"`
+		TimeLeft string `json:"timeLeft"`
+	}{status, banner.String(), timeLeft(status)}, err
 }
 
 func (v consoleView) Cluster(ctx context.Context, name fleet.ClusterName) (any, error) {

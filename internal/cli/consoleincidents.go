@@ -2,12 +2,14 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/cli/review"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
@@ -46,7 +48,9 @@ func (v consoleView) Incidents(ctx context.Context) (any, error) {
 			v.past.mu.Lock()
 			outages, known := v.past.known[version]
 			v.past.mu.Unlock()
-			if !known {
+			// The agents can date the end of an outage before the record is cleared, which then changes no version.
+			ended := c.State == message.Healthy || c.State == message.Degraded || c.State == message.Full
+			if !known || ended && slices.ContainsFunc(outages, func(o review.Outage) bool { return o.Ongoing }) {
 				history, err := access.Read(ctx, v.client, api.GetHistory, c.Name)
 				if err != nil {
 					return err

@@ -172,7 +172,7 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 			facts.row("Progress", fmt.Sprintf("%d down now, %d at the worst", n.Down(), i.Peak))
 		}
 		facts.row("Limited by", i.Limit)
-		if left := timeLeft(*i, n); left != "" {
+		if left := timeLeft(s); left != "" {
 			facts.row("Time left", left)
 		}
 	}
@@ -256,7 +256,11 @@ func showCounts(w io.Writer, n api.Counts) {
 	row("All clusters", n.Clusters, "")
 }
 
-func timeLeft(i api.Incident, n api.Counts) string {
+func timeLeft(s api.Status) string {
+	i, n := s.Incident, s.Counts
+	if i == nil {
+		return ""
+	}
 	var parts []string
 	estimate := func(goal string, d time.Duration) {
 		if d == 0 {
@@ -273,6 +277,9 @@ func timeLeft(i api.Incident, n api.Counts) string {
 	}
 	if len(parts) > 0 && n.Blocked > 0 {
 		parts = append(parts, "blocked clusters left out")
+	}
+	if len(parts) > 0 && len(s.Paused) > 0 {
+		parts = append(parts, "paused clusters left out")
 	}
 	return strings.Join(parts, "; ")
 }

@@ -126,6 +126,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 			if state == message.Recovering || state == message.Degraded {
 				held.paused++
 			}
+			held.pausedDown += oneIf(state == message.Recovering)
 		}
 		for _, m := range c.Mirrors {
 			if slices.Contains(settings.Drained, m.Keeper) && (m.Keep || m.State != fleet.Released && m.State != fleet.Discarded) {
@@ -148,8 +149,8 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 	if !past.since.IsZero() {
 		s.Incident = &api.Incident{Since: firstDown(past.since, records), Peak: past.peak, Cause: cause(s), Limit: limit(s, view.Machines, held)}
 		if s.Pause == nil {
-			s.Incident.WritableIn = past.timeLeft(now, func(n api.Counts) int { return n.Recovering })
-			s.Incident.FullSizeIn = past.timeLeft(now, func(n api.Counts) int { return n.Recovering + n.Degraded })
+			s.Incident.WritableIn = past.timeLeft(now, func(n api.Counts) int { return n.Recovering - held.pausedDown })
+			s.Incident.FullSizeIn = past.timeLeft(now, func(n api.Counts) int { return n.Recovering + n.Degraded - held.paused })
 		}
 	}
 	return s
@@ -220,7 +221,7 @@ func cause(s api.Status) string {
 }
 
 // holds counts the clusters that need work and are paused or have nowhere to go, and those with an override under way.
-type holds struct{ paused, unplaced, overridden int }
+type holds struct{ paused, pausedDown, unplaced, overridden int }
 
 // limit names the one thing that holds progress back most.
 func limit(s api.Status, machines []api.MachineView, held holds) string {

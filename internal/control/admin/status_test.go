@@ -226,3 +226,17 @@ func TestRoomBesideAClustersOwnMemberIsNoRoom(t *testing.T) {
 	view.Machines[2].Silent = false
 	require.Contains(t, limitIn(message.Degraded), "the steps under way")
 }
+
+func TestTimeLeftLeavesOutPausedClusters(t *testing.T) {
+	var p progress
+	var view api.Overview
+	for i, recovering := range []int{9, 5, 1} {
+		view = viewOf(map[message.State]int{message.Recovering: recovering})
+		p = p.after(view, noon.Add(time.Duration(i)*5*time.Second))
+	}
+	now := noon.Add(10 * time.Second)
+	require.NotZero(t, summarize(view, nil, fleet.Settings{}, p, now).Incident.FullSizeIn)
+	paused := fleet.Cluster{Spec: fleet.Spec{Name: "Recovering0"}, State: fleet.State{Pause: &fleet.Pause{Until: now.Add(time.Hour)}}}
+	incident := summarize(view, []fleet.Cluster{paused}, fleet.Settings{}, p, now).Incident
+	require.Zero(t, incident.WritableIn+incident.FullSizeIn)
+}

@@ -138,7 +138,7 @@ type Incident struct {
 	Peak int `json:"peak"`
 	// Limit is what holds progress back.
 	Limit string `json:"limit"`
-	// WritableIn and FullSizeIn extrapolate recent progress, leaving out blocked clusters. Each is
+	// WritableIn and FullSizeIn extrapolate recent progress, leaving out blocked and paused clusters. Each is
 	// zero if nothing is left, or if there has been no progress to extrapolate.
 	WritableIn time.Duration `json:"writableIn,omitempty"`
 	FullSizeIn time.Duration `json:"fullSizeIn,omitempty"`

@@ -11,7 +11,7 @@ export function showFleet(status) {
 }
 
 // The banner is the top of `requorum status`, word for word.
-function showBanner({ at, banner, counts, incident, away, oldest, disputed, noSpace, mirrors, machines, silentMachines, operator, operators }) {
+function showBanner({ at, banner, timeLeft, paused, counts, incident, away, oldest, disputed, noSpace, mirrors, machines, silentMachines, operator, operators }) {
   const [headline, ...notices] = banner.trim().split('\n');
   show(byId('headline'), headline);
   show(byId('notices'), notices.join('\n'));
@@ -19,12 +19,12 @@ function showBanner({ at, banner, counts, incident, away, oldest, disputed, noSp
   document.title = counts.writable < counts.clusters ? `(${counts.clusters - counts.writable}) Requorum` : 'Requorum';
   const facts = [
     ['Disputed', disputed && firstFew(disputed, 5, link)],
+    ['Paused, so not recovered or repaired', paused && firstFew(Object.keys(paused), 5, link)],
     ['Over quota', noSpace && firstFew(noSpace, 5, link)],
     ['Exposed', mirrors.exposed && firstFew(mirrors.exposed, 5, link)],
     ['Mirrors in force', mirrors.inForce && number(mirrors.inForce)],
     ['Limited by', incident?.limit],
-    ['Writable in', incident?.writableIn && `about ${fromNanoseconds(incident.writableIn)}`],
-    ['Full size in', incident?.fullSizeIn && `about ${fromNanoseconds(incident.fullSizeIn)}`],
+    ['Time left', timeLeft],
     ['Machines that answer', `${number(machines - silentMachines)} of ${number(machines)}`],
     ['Operators working', operators?.join(', ') || el('span', { class: 'problem' }, 'none')],
     ['Oldest observation', oldest && `${fromNanoseconds(oldest.age)} ago`],
@@ -67,7 +67,7 @@ export function showMatches(clusters, filter) {
 }
 
 // showMap keeps one cell for each cluster, always in the same place, and touches only those that changed.
-export function showMap(clusters, chosen, filter) {
+export function showMap({ clusters = [], pause, paused = {} }, chosen, filter) {
   const map = byId('map');
   if (clusters.length !== cells.size || clusters.some((c) => !cells.has(c.name))) {
     cells.clear();
@@ -80,7 +80,7 @@ export function showMap(clusters, chosen, filter) {
   }
   for (const c of clusters) {
     const cell = cells.get(c.name);
-    const title = `${c.name}: ${c.state}, ${c.voters} of ${c.members} voters${c.exposed ? `, exposed to ${c.exposed.join(', ')}` : ''}`;
+    const title = `${c.name}: ${c.state}${pause || Object.hasOwn(paused, c.name) ? ' (paused)' : ''}, ${c.voters} of ${c.members} voters${c.exposed ? `, exposed to ${c.exposed.join(', ')}` : ''}`;
     const classes = c.state + (c.name === chosen ? ' chosen' : '') + (matches(c, filter) ? '' : ' dimmed');
     if (cell.title !== title) cell.title = title;
     if (cell.className !== classes) cell.className = classes;

@@ -11,7 +11,7 @@ const fleetEvery = 1000, clusterEvery = 3000, incidentsEvery = 5000, patience = 
 
 const fragment = () => new URLSearchParams(location.hash.slice(1));
 const chosen = () => fragment().get('cluster');
-let clusters = [], revealed;
+let clusters = [], latest = {}, revealed;
 
 async function read(path) {
   const token = sessionStorage.token;
@@ -34,7 +34,7 @@ function askForToken(why) {
 }
 
 function redrawMap() {
-  showMap(clusters, chosen(), byId('filter').value);
+  showMap(latest, chosen(), byId('filter').value);
   showMatches(clusters, byId('filter').value);
 }
 
@@ -52,7 +52,8 @@ function reveal(name) {
 async function refreshFleet() {
   try {
     const status = await read('api/status');
-    clusters = status.clusters ?? [];
+    latest = status;
+    clusters = status.clusters ??= [];
     byId('login').hidden = byId('trouble').hidden = true;
     byId('fleet').hidden = false;
     byId('fleet').classList.remove('stale');

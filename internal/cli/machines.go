@@ -196,7 +196,13 @@ func machinesCommand(g *globals) *cobra.Command {
 			return g.print(cmd, all, func(w io.Writer) {
 				table := newColumns(w, "NAME", "ZONE", "RACK", "HOST", "VOLUMES", "STATE", "MIRRORS", "RELEASE", "DISK FREE", "MEMORY FREE")
 				for _, m := range all {
-					table.row(m.ID, m.Zone, m.Rack, m.Host, fmt.Sprintf("%d of %d", m.Volumes, m.Capacity), map[bool]string{true: "silent", false: cmp.Or(m.Health, "answers")}[m.Silent], m.Mirrors, orDash(m.Release),
+					state := cmp.Or(m.Health, "answers")
+					if m.Expired {
+						state = "silent, certificate expired"
+					} else if m.Silent {
+						state = "silent"
+					}
+					table.row(m.ID, m.Zone, m.Rack, m.Host, fmt.Sprintf("%d of %d", m.Volumes, m.Capacity), state, m.Mirrors, orDash(m.Release),
 						partOf(m.Disk.Free, m.Disk.Size), partOf(m.Memory.Free, m.Memory.Size))
 				}
 				table.flush()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -102,4 +104,22 @@ func (d Deps) noteCertificateEnds(rows []message.Summary) (names []fleet.Cluster
 	}
 	slices.Sort(names)
 	return names
+}
+
+// withExpired says which machines are silent for want of a certificate, even if the ledger waits for them and there is no view.
+func (d Deps) withExpired(view api.Overview, err error) (api.Overview, error) {
+	const advice = "run `requorum join` there again, which keeps the volumes"
+	if d.Expired == nil {
+		return view, err
+	}
+	expired := d.Expired()
+	if err != nil && len(expired) > 0 {
+		return view, fmt.Errorf("the last known certificate has run out on %d of the machines, such as %s: %s. Meanwhile %w", len(expired), expired[0], advice, err)
+	}
+	for i, m := range view.Machines {
+		if _, found := slices.BinarySearch(expired, m.ID); found && m.Silent {
+			view.Machines[i].Why = "its last known certificate has run out: " + advice
+		}
+	}
+	return view, err
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -12,6 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
 
@@ -51,4 +54,14 @@ func TestAnOldConnectionHidesNoRenewal(t *testing.T) {
 			require.Equal(t, 90*day, call(), role)
 		})
 	}
+}
+
+func TestStatusNamesCertificatesThatHaveRunOut(t *testing.T) {
+	d := Deps{Expired: func() []fleet.MachineID { return []fleet.MachineID{"m1"} }}
+	_, err := d.withExpired(api.Overview{}, errors.New("the ledger waits"))
+	require.Regexp(t, "run out.*m1.*requorum join.*the ledger waits", err)
+	view, err := d.withExpired(api.Overview{Machines: []api.MachineView{{ID: "m1", Silent: true}, {ID: "m2", Silent: true}}}, nil)
+	require.NoError(t, err)
+	require.Contains(t, view.Machines[0].Why, "run out")
+	require.Empty(t, view.Machines[1].Why)
 }

@@ -51,6 +51,8 @@ type Deps struct {
 	BackUp func(context.Context, api.BackUpRequest) (fleet.Backup, error)
 	// Unrestorable, if set, returns the clusters whose last trial of a restore failed.
 	Unrestorable func() []fleet.ClusterName
+	// Expired, if set, returns the silent machines whose certificates have run out, in order.
+	Expired func() []fleet.MachineID
 	// Credentials are the operator's, and know who was revoked.
 	Credentials *pki.Credentials
 	// Callers is what Guard has seen.

@@ -18,7 +18,7 @@ import (
 const maxNamed = 6
 
 func (s *Server) status(_ context.Context, req api.StatusRequest) (api.Status, error) {
-	view, err := s.overview()
+	view, err := s.withExpired(s.overview())
 	if err != nil {
 		return api.Status{}, err
 	}

@@ -86,6 +86,9 @@ func (o *Operator) sign(ctx context.Context, request api.SignRequest) (pki.Signe
 		signed, err := o.Authority.Renew(request.PublicKey, rpc.CallerCertificate(ctx))
 		if err == nil {
 			o.callers.NoteRenewal(signed)
+			if resident, ok := o.Scheduler.(Resident); ok {
+				resident.NoteSigned(signed)
+			}
 		}
 		return signed, err
 	}

@@ -78,6 +78,9 @@ type Config struct {
 type Resident interface {
 	Mount(*http.ServeMux)
 	Run(context.Context, orchestrator.Table)
+	// NoteSigned is told of each renewal, and Expired lists the machines whose certificates have run out.
+	NoteSigned(pki.Signed)
+	Expired() []fleet.MachineID
 }
 
 // Clients returns clients for agents and for members that leave half of the process's open files for
@@ -172,13 +175,13 @@ func Run(ctx context.Context, cfg Config) error {
 	api.AskOwner.Handle(mux, o.assessHere)
 	setup := api.Setup{Operators: cfg.Zones, Lease: cfg.Lease, BackupURL: cfg.Backups.URL, BackupEvery: cfg.Backups.Every, BackupKeep: cfg.Backups.Keep}
 	deps := admin.Deps{Setup: setup, OperatorAddresses: cfg.Peers, Credentials: cfg.Credentials, Callers: &o.callers, Backups: o.backups, BackUp: o.backUpNow, LendBackups: access.lend, Unrestorable: o.unrestorable, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Sight: o.hints.sightAt, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
-	people := admin.Mount(mux, deps)
-	adoptions := o.mountAdopter(mux, people)
-
 	if resident, ok := cfg.Scheduler.(Resident); ok {
+		deps.Expired = resident.Expired
 		resident.Mount(mux)
 		group.Go(func() error { resident.Run(ctx, o.store); return nil })
 	}
+	people := admin.Mount(mux, deps)
+	adoptions := o.mountAdopter(mux, people)
 
 	handler := deps.Guard(mux)
 	if cfg.Front != nil {

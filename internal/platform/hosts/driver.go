@@ -26,6 +26,7 @@ const (
 	leaveOfAbsence       = 3 * time.Minute
 	syncEvery, saveEvery = 250 * time.Millisecond, 2 * time.Second
 	restoreEvery         = 15 * time.Second
+	certifiedEvery       = time.Second
 	callTimeout          = 10 * time.Second
 	// portsEvery is how long gateways have to put back the ports that a ledger has lost.
 	portsEvery = 20 * time.Second
@@ -56,6 +57,8 @@ type Driver struct {
 	seen sync.Mutex
 	// heard is each machine's last announcement.
 	heard map[fleet.MachineID]hearing
+	// certified is when the newest certificate that each was seen with ends.
+	certified map[fleet.MachineID]time.Time
 	// shown has the volumes as they were last returned. Their versions are this driver's own, since a
 	// status is this operator's view. They begin at the time, so that they rise across restarts.
 	shown   map[fleet.VolumeID]shown
@@ -84,6 +87,7 @@ func NewDriver(c Config) (*Driver, error) {
 	return &Driver{
 		Config: c, registry: r, disks: rpc.NewClient(c.Credentials, pki.Agent), started: time.Now(), routes: newRouteCache(),
 		heard: map[fleet.MachineID]hearing{}, shown: map[fleet.VolumeID]shown{}, version: uint64(time.Now().UnixMicro()),
+		certified: map[fleet.MachineID]time.Time{},
 	}, err
 }
 
@@ -108,7 +112,7 @@ func (d *Driver) Run(ctx context.Context, table orchestrator.Table) {
 	var loops sync.WaitGroup
 	for period, step := range map[time.Duration]func(context.Context) error{
 		syncEvery: d.sync, restoreEvery: d.restore, portsEvery: d.givePorts, saveEvery: func(context.Context) error { return d.save() },
-		announceEvery: d.shareLeaves,
+		announceEvery: d.shareLeaves, certifiedEvery: d.shareCertified,
 	} {
 		loops.Go(func() { repeat(ctx, period, "the record of machines and volumes is not up to date", step) })
 	}

@@ -53,6 +53,7 @@ func (d *Driver) enrol(ctx context.Context, e Enrolment) (out Enrolled, err erro
 	if out.Signed, err = d.Authority.Sign(e.PublicKey, pki.Identity{Role: pki.Agent, Name: string(next.ID)}, next.Host); err != nil {
 		return out, err
 	}
+	d.NoteSigned(out.Signed)
 	if next.Machine != was.value.Machine {
 		err = d.put(ctx, machineRow+string(next.ID), was.version, next.after(was.value))
 	}
@@ -120,11 +121,13 @@ func (d *Driver) listMachines(ctx context.Context, _ rpc.None) ([]MachineState, 
 	for _, v := range volumes {
 		count[v.Machine]++
 	}
+	expired := d.Expired()
 	d.seen.Lock()
 	defer d.seen.Unlock()
 	for _, m := range machines {
 		heard := d.heard[m.ID]
-		all = append(all, MachineState{d.machine(m.ID).value.Machine, count[m.ID], len(mirrored[m.ID]), time.Since(heard.at) > silentAfter, heard.release})
+		_, ranOut := slices.BinarySearch(expired, m.ID)
+		all = append(all, MachineState{d.machine(m.ID).value.Machine, count[m.ID], len(mirrored[m.ID]), time.Since(heard.at) > silentAfter, heard.release, ranOut})
 	}
 	return all, nil
 }

@@ -1,6 +1,7 @@
 package hosts_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"requorum/internal/platform/hosts"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 func TestARevokedGatewaysNameIsNotUsedAgain(t *testing.T) {
@@ -49,4 +51,25 @@ func TestAMachineThatHasShutDownCanBeRemovedAsDestroyed(t *testing.T) {
 	require.Eventually(t, func() bool { return fleet.ReasonOf(remove(false)) == fleet.OutOfReach }, patience, poll)
 	require.Eventually(t, func() bool { return remove(true) == nil }, patience, poll)
 	b.await("shop.1", scheduling.Gone)
+}
+
+func TestAnExpiredMachineIsKnownWithNoLedger(t *testing.T) {
+	b := newBed(t)
+	token, site, part := b.token(time.Hour), hosts.Site(t.TempDir()), machine("m3", newPort())
+	brief := *b.authority
+	brief.Life = 0
+	for _, d := range b.drivers {
+		d.Authority = &brief
+	}
+	require.NoError(t, site.Join(t.Context(), token, part, false))
+	expired := func() bool {
+		return slices.Equal(b.drivers[0].Expired(), []fleet.MachineID{"m3"}) && len(b.drivers[1].Expired()) == 1
+	}
+	require.Eventually(t, expired, patience, poll)
+	listed, err := hosts.ListMachines.Call(t.Context(), b.admin, b.operators[0], rpc.None{})
+	require.NoError(t, err)
+	require.Equal(t, []bool{false, true}, []bool{listed[0].Expired, listed[2].Expired})
+	b.stop()
+	b.start(nil)
+	require.Eventually(t, expired, patience, poll)
 }

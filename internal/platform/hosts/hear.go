@@ -30,6 +30,7 @@ func (d *Driver) hear(ctx context.Context, a announcement) error {
 	if r := a.Record; r != nil && (r.ID != id || r.Removed || r.Check() != nil || !slices.Contains(rpc.CallerHosts(ctx), r.certifiedHost())) {
 		return fleet.Refuse(fleet.Denied, "the certificate of %s is not for the machine that it describes", id)
 	}
+	d.noteCertified(id, rpc.CallerCertificate(ctx).NotAfter)
 	d.seen.Lock()
 	heard := d.heard[id]
 	heard.at, heard.release, heard.leaving = time.Now(), a.Release, a.Leaving

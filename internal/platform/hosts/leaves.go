@@ -2,7 +2,6 @@ package hosts
 
 import (
 	"context"
-	"encoding/json"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -14,7 +13,7 @@ const leaveRow = "leave/"
 
 // shareLeaves keeps planned shutdowns on record, for an operator that starts while the machine is off.
 func (d *Driver) shareLeaves(ctx context.Context) error {
-	for id, recorded := range d.leaves() {
+	for id, recorded := range d.times(leaveRow) {
 		if left, news := d.squareLeave(id, recorded.value); news {
 			if err := d.put(ctx, leaveRow+string(id), recorded.version, left.UTC()); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
 				return err
@@ -24,18 +23,18 @@ func (d *Driver) shareLeaves(ctx context.Context) error {
 	return nil
 }
 
-// leaves has an entry for every machine.
-func (r *registry) leaves() map[fleet.MachineID]versioned[time.Time] {
+// times returns every machine's row of a kind that holds a time, which is zero where there is none.
+func (r *registry) times(kind string) map[fleet.MachineID]versioned[time.Time] {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	all := make(map[fleet.MachineID]versioned[time.Time], len(r.machines))
 	for id := range r.machines {
-		var left time.Time
-		row, found := r.rows[leaveRow+string(id)]
+		var at time.Time
+		row, found := r.rows[kind+string(id)]
 		if found {
-			_ = json.Unmarshal(row.Value, &left) // without it, the members are only replaced sooner
+			_ = at.UnmarshalJSON(row.Value) // no safety rests on such a time
 		}
-		all[id] = versioned[time.Time]{left, row.Version}
+		all[id] = versioned[time.Time]{at, row.Version}
 	}
 	return all
 }

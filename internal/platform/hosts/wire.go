@@ -139,6 +139,8 @@ type MachineState struct {
 	Silent  bool `json:"silent"`
 	// Release is the version of Requorum that it last ran.
 	Release string `json:"release"`
+	// Expired is set if it is silent, and its last known certificate has run out.
+	Expired bool `json:"expired,omitempty"`
 }
 
 // Enrolment asks for a machine's certificate, or with no Machine a gateway's.

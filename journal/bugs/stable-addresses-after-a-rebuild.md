@@ -10,7 +10,9 @@ ports out in the order of asking, so two clusters whose names hash alike swapped
 **Fix.** A gateway that is sent routes without a port that it knows gives that port back to the ledger, and keeps its routes until they are whole. A cluster with volumes
 that still has no port after 20 s is given one.
 
-**What remains.** If no gateway that knew them runs in those 20 s, or `env` comes before the first does, clusters whose names hash alike can swap ports. A client then meets
-another cluster's certificate check, and is refused.
+That left a swap if no gateway that knew the ports ran, or `env` came first. So before an operator gives a port to a cluster that has volumes, it asks their machines, whose placements name the old one.
 
-**Test.** `hosts` `TestStableAddressesOutliveEveryOperatorsDisk`.
+**What remains.** A cluster can lose its port if no gateway knows it, and all its machines are silent or run ddde32ba, or if a new cluster whose name hashes alike is created first. Its clients then meet
+another cluster's certificate check, and are refused.
+
+**Tests.** `hosts` `TestStableAddressesOutliveEveryOperatorsDisk` and `TestMachinesRememberThePortsThatNoGatewayDoes`.

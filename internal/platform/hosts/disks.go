@@ -150,6 +150,17 @@ func (d *Disks) learn(known stableAddresses) error {
 	return nil
 }
 
+func (d *Disks) stableOf(_ context.Context, cluster fleet.ClusterName) (string, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for id, named := range d.stable {
+		if named != "" && id.Cluster() == cluster {
+			return named, nil
+		}
+	}
+	return "", nil
+}
+
 func (d *Disks) misaddressed(known stableAddresses) (ids []fleet.VolumeID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -195,6 +206,7 @@ func (d *Disks) Serve(ctx context.Context, l net.Listener, creds *pki.Credential
 	makeVolume.Handle(mux, d.make)
 	dropVolume.Handle(mux, d.drop)
 	placeVolume.Handle(mux, d.placeAgain)
+	askStable.Handle(mux, d.stableOf)
 	tellStable.Handle(mux, func(_ context.Context, known stableAddresses) (rpc.None, error) { return rpc.None{}, d.learn(known) })
 	return rpc.Serve(ctx, l, creds, mux)
 }

@@ -13,6 +13,7 @@ import (
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/pki"
@@ -130,4 +131,21 @@ func TestStableAddressesOutliveEveryOperatorsDisk(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{before[name], before[name]}, []string{after[name], endpoint})
 	}
+}
+
+func TestMachinesRememberThePortsThatNoGatewayDoes(t *testing.T) {
+	b := newBed(t)
+	first, second := rivals()
+	b.create(fleet.NewVolumeID(first, 1), "m1")
+	b.create(fleet.NewVolumeID(second, 1), "m2")
+	before, err := b.drivers[0].Endpoint(t.Context(), second)
+	require.NoError(t, err)
+
+	b.stop()
+	b.states = []string{t.TempDir(), t.TempDir()}
+	b.start(b.newLedger())
+	b.await(fleet.NewVolumeID(second, 1), scheduling.Available)
+	after, err := b.drivers[0].Endpoint(t.Context(), second)
+	require.NoError(t, err)
+	require.Equal(t, before, after)
 }

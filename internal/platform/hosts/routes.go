@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"net"
 	"strconv"
 	"strings"
 
@@ -24,6 +25,9 @@ const firstGatewayPort, gatewayPorts = 12000, 20000
 // Endpoint implements orchestrator.Scheduler. A cluster keeps its port for good, and a deleted one's
 // is given out again only when no other is left.
 func (d *Driver) Endpoint(ctx context.Context, cluster fleet.ClusterName) (string, error) {
+	if err := d.recallPort(ctx, cluster); err != nil {
+		return "", err
+	}
 	port, err := d.takePort(ctx, cluster, func(fleet.ClusterName) bool { return false })
 	if err == nil && port == 0 {
 		port, err = d.takeDeletedPort(ctx, cluster)
@@ -103,13 +107,10 @@ func holderOf(row orchestrator.Row) (name fleet.ClusterName) {
 // putBackPorts takes the ports that a gateway still serves, and that a rebuilt ledger has lost.
 func (d *Driver) putBackPorts(ctx context.Context, routes []Route) (none rpc.None, _ error) {
 	for _, r := range routes {
-		if api.CheckName(r.Cluster) != nil || r.Port < firstGatewayPort || r.Port >= firstGatewayPort+gatewayPorts {
+		if api.CheckName(r.Cluster) != nil || !isGatewayPort(r.Port) {
 			return none, fleet.Refuse(fleet.Invalid, "%.80q and %d are not a cluster and a gateway's port", r.Cluster, r.Port)
 		}
-		if d.portOf(r.Cluster) != 0 {
-			continue
-		}
-		if err := d.put(ctx, fmt.Sprint(portRow, r.Port), 0, r.Cluster); err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
+		if err := d.putBackPort(ctx, r.Cluster, r.Port); err != nil {
 			return none, err
 		}
 	}
@@ -119,6 +120,60 @@ func (d *Driver) putBackPorts(ctx context.Context, routes []Route) (none rpc.Non
 		}
 	}
 	return none, nil
+}
+
+func isGatewayPort(port int) bool {
+	return port >= firstGatewayPort && port < firstGatewayPort+gatewayPorts
+}
+
+// putBackPort does nothing if the cluster has a port, or another has this one.
+func (d *Driver) putBackPort(ctx context.Context, cluster fleet.ClusterName, port int) error {
+	if d.portOf(cluster) != 0 {
+		return nil
+	}
+	if err := d.put(ctx, fmt.Sprint(portRow, port), 0, cluster); fleet.ReasonOf(err) != fleet.Mismatch {
+		return err
+	}
+	return nil
+}
+
+// recallPort asks the machines of a cluster's volumes for a port that a rebuilt ledger has lost.
+func (d *Driver) recallPort(ctx context.Context, cluster fleet.ClusterName) error {
+	if d.portOf(cluster) != 0 || !strings.HasSuffix(d.Config.Endpoint, ":{port}") {
+		return nil
+	}
+	brief, cancel := context.WithTimeout(ctx, callTimeout/2)
+	defer cancel()
+	machines := d.machinesOf(cluster)
+	ports := make(chan int, len(machines))
+	for _, m := range machines {
+		go func() {
+			address, _ := askStable.Call(brief, d.disks, m.Disks(), cluster) // any failure gives no port
+			_, number, _ := net.SplitHostPort(address)
+			port, _ := strconv.Atoi(number)
+			ports <- port
+		}()
+	}
+	for range machines {
+		if port := <-ports; isGatewayPort(port) {
+			return d.putBackPort(ctx, cluster, port)
+		}
+	}
+	return nil
+}
+
+func (r *registry) machinesOf(cluster fleet.ClusterName) (all []Machine) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for id, v := range r.volumes {
+		if v.value.Stage != inUse || id.Cluster() != cluster {
+			continue
+		}
+		if m, found := r.machines[v.value.Machine]; found && !m.value.Removed {
+			all = append(all, m.value.Machine)
+		}
+	}
+	return all
 }
 
 // givePorts gives one to each cluster that has volumes and, as at the last call, no port. No gateway remembers those.

@@ -36,6 +36,8 @@ var (
 	dropVolume = rpc.New[drop, rpc.None]("disks/drop", pki.Operator)
 	// tellStable spares a new volume the wait for the machine's next announcement.
 	tellStable = rpc.New[stableAddresses, rpc.None]("disks/stable", pki.Operator)
+	// askStable returns the stable address that the machine was told for a cluster, if any.
+	askStable = rpc.New[fleet.ClusterName, string]("disks/ask-stable", pki.Operator)
 	// placeVolume gives a volume that the machine has its placement back, if that is lost.
 	placeVolume = rpc.New[placing, rpc.None]("disks/place", pki.Operator)
 )

@@ -26,6 +26,7 @@ type raftPort struct {
 	pauses    pauses
 	ticks     ticks
 	unapplied unapplied
+	unsaved   unsaved
 	// knows reports whether a message with no term is from a member of that generation.
 	knows   func(from fleet.MemberID, g fleet.Generation) bool
 	hearing hearing
@@ -99,7 +100,8 @@ func (n *node) start(mirrors *mirrored.Set) {
 		return present && fleet.Term(n.Term()).Generation() == g
 	}
 	n.port.open.Store(uint32(n.identity().Generation()))
-	n.port.Node, n.port.leases.barrier, n.port.republish = stamping{*slot}, n.Barrier, n.republish
+	n.port.unsaved.Node, n.port.unsaved.unapplied = stamping{*slot}, &n.port.unapplied
+	n.port.Node, n.port.leases.barrier, n.port.republish = &n.port.unsaved, n.Barrier, n.republish
 	peers := *transport
 	n.port.polls.send = peers.Send
 	n.port.leaders.etcd, n.port.unapplied.etcd = n.EtcdServer, n.EtcdServer

@@ -43,13 +43,15 @@ type lot struct {
 	bytes   int
 }
 
+func queuedSize(e *raftpb.Entry) int { return len(e.GetData()) + queuedBytes }
+
 // saved takes entries that replace any from their index on. Those of a snapshot replace all.
 func (u *unapplied) saved(entries []*raftpb.Entry, snapshot bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.lots = slices.DeleteFunc(u.lots, func(l lot) bool { return snapshot || len(entries) > 0 && l.through >= entries[0].GetIndex() })
 	for _, e := range entries {
-		u.loose += len(e.GetData()) + queuedBytes
+		u.loose += queuedSize(e)
 		if u.loose >= lotBytes {
 			u.lots, u.loose = append(u.lots, lot{e.GetIndex(), u.loose}), 0
 		}
@@ -57,6 +59,12 @@ func (u *unapplied) saved(entries []*raftpb.Entry, snapshot bool) {
 	if u.through(math.MaxUint64) > mostUnapplied {
 		u.full.Store(true)
 	}
+}
+
+func (u *unapplied) bytes() int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.through(math.MaxUint64)
 }
 
 // through is the size of those up to an entry. It needs the lock.

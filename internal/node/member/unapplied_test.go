@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +14,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/walfile"
@@ -74,18 +74,11 @@ func TestWritersWaitForALeaderThatIsSlowToApply(t *testing.T) {
 	began := p.await(func(s message.MemberState) bool { return s.Toiling })
 
 	const taken = mostUnapplied >> 20
-	for i := range taken + 20 {
+	for range taken + 40 {
 		go client.Put(ctx, "k", strings.Repeat("x", 1<<20)) //nolint:errcheck // so do these
-		// Only saved entries count, so each write that fits is awaited. The long one takes the place of one.
-		p.await(func(s message.MemberState) bool { return int(s.Commit-began.Commit) >= min(i+1, taken-1) })
 	}
-	for range 20 {
-		time.Sleep(100 * time.Millisecond)
-		if s := p.state(); s.Commit > s.Applied+taken+10 {
-			known.Bug{Name: "a-crowd-passes-the-bound", Symptom: "wait to be applied"}.Sometimes(t, fmt.Errorf("%d entries wait to be applied", s.Commit-s.Applied))
-		}
-	}
-	// However many of that crowd got in, no later write may. Some of it may still be on its way, so the log is read.
+	p.await(func(s message.MemberState) bool { return s.Commit-began.Commit >= taken-1 })
+	// No later write may get in. Some may be saved and not yet committed, so the log is read.
 	for range 60 {
 		go client.Put(ctx, "late", "v") //nolint:errcheck // and these
 	}
@@ -99,5 +92,28 @@ func TestWritersWaitForALeaderThatIsSlowToApply(t *testing.T) {
 		return nil
 	}))
 	require.GreaterOrEqual(t, logged["k"], taken-1)
+	require.LessOrEqual(t, logged["k"], taken+1)
 	require.Zero(t, logged["late"])
+}
+
+func TestProposalsCountBeforeTheyAreSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u, data := unsaved{Node: swallower{}, unapplied: &unapplied{etcd: new(progress)}}, make([]byte, 1<<20)
+		crowd := func() (admitted int) {
+			ctx, cancel := context.WithTimeout(t.Context(), droppedAfter/2)
+			defer cancel()
+			for admitted < 1000 && u.Step(ctx, &raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: []*raftpb.Entry{{Data: data}}}) == nil {
+				admitted++
+			}
+			return admitted
+		}
+		u.beginSave()
+		require.Equal(t, mostUnapplied>>20, crowd())
+		time.Sleep(time.Minute)
+		require.Zero(t, crowd(), "the disk is slow")
+		u.endSave()
+		require.Zero(t, crowd(), "that save began before they came")
+		time.Sleep(droppedAfter)
+		require.Equal(t, mostUnapplied>>20, crowd(), "Raft has dropped them")
+	})
 }

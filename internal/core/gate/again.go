@@ -1,6 +1,10 @@
 package gate
 
-import "requorum/internal/core/fleet"
+import (
+	"slices"
+
+	"requorum/internal/core/fleet"
+)
 
 // Sent is what a member knows of a proposal of its own that it has yet to apply (rule 20). The zero value is never lost.
 type Sent struct {
@@ -20,3 +24,13 @@ func (s Sent) AfterSnapshot() Sent { return Sent{} }
 // Lost reports whether the proposal can never be applied. A log's terms never fall, so it would have come before any
 // committed entry of a later term. The terms must be read before the proposal is seen not to have been applied.
 func (s Sent) Lost(t Terms) bool { return s.last != 0 && t.Committed() && t.Applied > s.last }
+
+// EndedWhole reports whether all of a term's entries were committed. led is the last that its leader made, and the
+// committed log has an entry of the term found at that index.
+func EndedWhole(led fleet.Position, found fleet.Term) bool { return found == led.Term }
+
+// InNoLog reports whether lost proposals were all sent in terms that ended whole. Otherwise an override may yet apply one,
+// after other entries than its repeat followed. A reply may then say that the write was made, and no more.
+func InNoLog(lost, whole []Sent) bool {
+	return !slices.ContainsFunc(lost, func(s Sent) bool { return !slices.Contains(whole, s) })
+}

@@ -19,6 +19,7 @@ type awaited struct {
 	*payload
 	data  []byte
 	sent  gate.Sent
+	lost  []gate.Sent
 	since fleet.Uptime
 }
 
@@ -49,7 +50,11 @@ func (p *process) toLeader(a *awaited) {
 
 // sawApplied follows each entry that the process applies.
 func (p *process) sawApplied(e *entry) {
-	p.awaited = slices.DeleteFunc(p.awaited, func(a *awaited) bool { return a.payload == e.payload })
+	if at := slices.IndexFunc(p.awaited, func(a *awaited) bool { return a.payload == e.payload }); at >= 0 {
+		p.showResult(p.awaited[at], e)
+		p.awaited = slices.Delete(p.awaited, at, at+1)
+	}
+	p.vouchForTerm()
 	if e.Term != e.parent.Term && len(p.awaited) > 0 {
 		p.w.after(p.actor, 0, p.proposeLost)
 	}
@@ -68,7 +73,35 @@ func (p *process) proposeLost() {
 	}
 	for _, a := range filter(p.awaited, func(a *awaited) bool { return a.write && a.sent.Lost(p.terms()) }) {
 		p.w.count("write proposed again")
+		a.lost = append(a.lost, a.sent)
 		p.toLeader(a)
+	}
+}
+
+func (p *process) noteLed(e *entry) {
+	if p.leads() && e.Term == p.term() || p.led != nil && e.Term == p.led.Term && e.Index > p.led.Index {
+		p.led = e
+	}
+}
+
+// vouchForTerm has every member hear at once if the last term that this process led was whole.
+func (p *process) vouchForTerm() {
+	if led := p.led; led != nil && led.Term < p.state.Term && p.terms().Committed() {
+		if found := p.state.at(led.Index); found.Index == led.Index && gate.EndedWhole(led.Position, found.Term) {
+			p.w.history.whole = append(p.w.history.whole, gate.SentIn(led.Term))
+		}
+		p.led = nil
+	}
+}
+
+// showResult takes every write for one whose reply says what it met. No log may then have its first proposal, for an override to apply.
+func (p *process) showResult(a *awaited, e *entry) {
+	if len(a.lost) == 0 || p.w.truth.forgetful || !gate.InNoLog(a.lost, p.w.history.whole) { // a lost ledger may use a term twice
+		return
+	}
+	p.w.count("result of a second proposal shown")
+	if slices.ContainsFunc(a.logged, func(first *entry) bool { return first.Term < e.Term }) {
+		p.w.lost("no log contradicts a reply", "a deposed leader has its write in another place", append([]*entry{e}, a.logged...)...)
 	}
 }
 

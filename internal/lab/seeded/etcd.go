@@ -195,6 +195,7 @@ func (p *process) saveFor(rd raft.Ready) save {
 	last := after
 	for _, raw := range rd.Entries {
 		last = p.w.history.extend(last, raw)
+		p.noteLed(last)
 	}
 	s := saveOf(p.hardAfter(rd), after, last)
 	if snapshot {

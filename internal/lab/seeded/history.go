@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/gate"
 )
 
 // entry is a log entry together with all that came before it, and the database after applying it.
@@ -55,6 +56,8 @@ type history struct {
 	root     *entry
 	entries  []*entry
 	payloads []*payload
+	// whole has the terms whose leaders have said that all their entries were committed.
+	whole []gate.Sent
 }
 
 func (h *history) init() {

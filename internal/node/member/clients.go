@@ -184,14 +184,12 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 		handler = m.withLogin(hashCurrent(handler))
 	case *pb.LeaseTimeToLiveRequest:
 		handler = m.withLogin(m.trueTimeLeft(m.timeLeftBesideRound(ctx, r, handler)))
-	case *pb.PutRequest, *pb.TxnRequest:
-		handler = m.node.sureOfOutcome(m.withLogin(handler))
 	case *pb.LeaseGrantRequest:
-		return m.grantInTime(ctx, func() (any, error) { return m.gate.Unary(ctx, req, info, m.withLogin(handler)) })
+		return m.grantInTime(ctx, func() (any, error) { return m.gate.Unary(ctx, req, info, m.node.sureOfOutcome(m.withLogin(handler))) })
 	case *pb.DefragmentRequest:
 		handler = m.withLogin(m.defragmentAll(m.defragmentFor(handler)))
 	default:
-		handler = m.withLogin(handler)
+		handler = m.node.sureOfOutcome(m.withLogin(handler))
 	}
 	return m.gate.Unary(ctx, req, info, handler)
 }

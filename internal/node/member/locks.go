@@ -123,6 +123,7 @@ func (q queues) take(ctx context.Context, name []byte, id int64, value []byte) (
 	if err != nil {
 		return nil, err
 	}
+	stepSucceeded(ctx)
 	p.created, p.put, p.header = joined.Responses[1].GetResponseRange().Kvs[0].CreateRevision, joined.Header.Revision, joined.Header
 	if joined.Responses[2].GetResponseRange().Kvs[0].CreateRevision != p.created {
 		err = q.await(ctx, p)

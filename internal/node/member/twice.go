@@ -41,13 +41,16 @@ var errFirstProposal = errors.New("a leader that was lost may have logged it wit
 // a deposed leader applies that one, after other entries than the second followed.
 func (n *node) sureOfOutcome(handler grpc.UnaryHandler) grpc.UnaryHandler {
 	return func(ctx context.Context, req any) (any, error) {
+		if !livegate.Changes(req) {
+			return handler(ctx, req)
+		}
 		earlier := new(lostProposals)
 		reply, err := handler(context.WithValue(ctx, proposedTwice{}, earlier), req)
 		lost := earlier.all()
 		if len(lost) == 0 {
 			return reply, err
 		}
-		if txn, ok := req.(*pb.TxnRequest); err != nil || ok && passedOverAWrite(txn, reply.(*pb.TxnResponse)) {
+		if err != nil || saysMoreThanDone(req, reply) {
 			ctx, cancel := context.WithTimeout(ctx, livegate.BriefWait)
 			defer cancel()
 			if pace.Poll(ctx, func() (bool, error) { return n.port.whole.cover(lost), nil }) != nil {
@@ -58,18 +61,38 @@ func (n *node) sureOfOutcome(handler grpc.UnaryHandler) grpc.UnaryHandler {
 	}
 }
 
-// passedOverAWrite reports whether a branch that was not taken has a write, at any depth.
-func passedOverAWrite(txn *pb.TxnRequest, reply *pb.TxnResponse) bool {
-	taken, other := txn.GetSuccess(), txn.GetFailure()
-	if !reply.GetSucceeded() {
-		taken, other = other, taken
+// stepSucceeded follows a step of a call whose result the reply does not describe, such as joining a lock's queue.
+// The call may fail much later, for a reason of its own.
+func stepSucceeded(ctx context.Context) {
+	if earlier, noted := ctx.Value(proposedTwice{}).(*lostProposals); noted {
+		earlier.mu.Lock()
+		defer earlier.mu.Unlock()
+		earlier.sent = nil
 	}
-	for i, op := range taken {
-		if passedOverAWrite(op.GetRequestTxn(), reply.Responses[i].GetResponseTxn()) {
-			return true
+}
+
+// saysMoreThanDone reports whether a reply names values that the write met, or shows that it left something undone.
+func saysMoreThanDone(req, reply any) bool {
+	switch r := req.(type) {
+	case *pb.PutRequest:
+		return r.GetPrevKv()
+	case *pb.DeleteRangeRequest:
+		return r != nil && (r.PrevKv || len(r.RangeEnd) > 0 || reply.(*pb.DeleteRangeResponse).GetDeleted() == 0)
+	case *pb.TxnRequest:
+		result := reply.(*pb.TxnResponse)
+		taken, other := r.GetSuccess(), r.GetFailure()
+		if !result.GetSucceeded() {
+			taken, other = other, taken
 		}
+		for i, op := range taken {
+			if part := result.Responses[i]; op.GetRequestRange() != nil || saysMoreThanDone(op.GetRequestPut(), part.GetResponsePut()) ||
+				saysMoreThanDone(op.GetRequestDeleteRange(), part.GetResponseDeleteRange()) || saysMoreThanDone(op.GetRequestTxn(), part.GetResponseTxn()) {
+				return true
+			}
+		}
+		return slices.ContainsFunc(other, mayWrite)
 	}
-	return slices.ContainsFunc(other, mayWrite)
+	return false
 }
 
 func mayWrite(op *pb.RequestOp) bool {

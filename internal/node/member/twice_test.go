@@ -2,17 +2,29 @@ package member
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"requorum/internal/core/gate"
+	"requorum/internal/core/message"
 )
 
 func TestASecondProposalIsAnsweredOnlyIfTheFirstCanWriteNothingElse(t *testing.T) {
@@ -36,14 +48,23 @@ func TestASecondProposalIsAnsweredOnlyIfTheFirstCanWriteNothingElse(t *testing.T
 		"a nested swap":             {req: nested, reply: took(true, took(true, nil))},
 		"a nested swap that fails":  {req: nested, reply: took(true, took(false, nil)), withheld: true},
 		"a nested swap passed over": {req: nested, reply: took(false, nil), withheld: true},
+
+		"a put that names what it replaced": {req: &pb.PutRequest{PrevKv: true}, reply: new(pb.PutResponse), withheld: true},
+		"a read beside a put":               {req: &pb.TxnRequest{Success: ops{get[0], put[0]}}, reply: took(true, nil), withheld: true},
+		"a deletion of a key":               {req: new(pb.DeleteRangeRequest), reply: &pb.DeleteRangeResponse{Deleted: 1}},
+		"a deletion of nothing":             {req: new(pb.DeleteRangeRequest), reply: new(pb.DeleteRangeResponse), withheld: true},
+		"a deletion of a range":             {req: &pb.DeleteRangeRequest{RangeEnd: key}, reply: &pb.DeleteRangeResponse{Deleted: 1}, withheld: true},
+		"a read that is refused":            {req: new(pb.AuthUserGetRequest), err: rpctypes.ErrGRPCUserNotFound},
 	} {
 		for _, handed := range []bool{false, true} {
 			n := new(node)
 			leadAlone(&n.port, swallower{})
+			call, end := context.WithCancel(t.Context())
 			_, err := n.sureOfOutcome(func(ctx context.Context, _ any) (any, error) {
+				defer end() // no leader will vouch
 				n.repeat(proposal{ctx: ctx, data: []byte("write"), handed: handed})
 				return c.reply, c.err
-			})(t.Context(), c.req)
+			})(call, c.req)
 			if c.withheld && handed {
 				require.Equal(t, codes.Unavailable, status.Code(err), name)
 			} else {
@@ -78,4 +99,39 @@ func TestASecondProposalIsAnsweredIfItsFirstTermLostNoEntry(t *testing.T) {
 		return nil, rpctypes.ErrGRPCLeaseNotFound
 	})(t.Context(), new(pb.PutRequest))
 	require.Equal(t, rpctypes.ErrGRPCLeaseNotFound, err)
+}
+
+// Each call would be refused, and goes to a leader that is paused. One that comes only after the election is tried again.
+func TestNoKindOfWriteIsRefusedWhileALostLeaderMayHaveLoggedIt(t *testing.T) {
+	t.Parallel()
+	const absent = 7
+	calls := map[string]proto.Message{
+		v3lockpb.Lock_Lock_FullMethodName:             &v3lockpb.LockRequest{Name: key, Lease: absent},
+		v3electionpb.Election_Campaign_FullMethodName: &v3electionpb.CampaignRequest{Name: key, Lease: absent},
+		v3electionpb.Election_Proclaim_FullMethodName: &v3electionpb.ProclaimRequest{Leader: &v3electionpb.LeaderKey{Name: key, Key: key, Rev: 1, Lease: absent}},
+		pb.Lease_LeaseRevoke_FullMethodName:           &pb.LeaseRevokeRequest{ID: absent},
+	}
+	c, members := whole(t)
+	for end := time.Now().Add(2 * soon); len(calls) > 0; {
+		require.True(t, time.Now().Before(end), "these are refused all the same: %v", slices.Collect(maps.Keys(calls)))
+		led := members[0].await(func(s message.MemberState) bool { return s.Leader != 0 })
+		leader := slices.IndexFunc(members, func(p *process) bool { return p.Identity.Member == led.Leader })
+		conn := members[(leader+1)%len(members)].dial(c.tenant)
+		eventually(t, func() error { return errOf(pb.NewKVClient(conn).Put(c.context(), &pb.PutRequest{Key: key})) })
+		members[leader].signal(syscall.SIGSTOP)
+		var callers sync.WaitGroup
+		withheld := make(chan string, len(calls))
+		for method, req := range calls {
+			callers.Go(func() {
+				if err := conn.Invoke(c.context(), method, req, new(emptypb.Empty)); strings.Contains(fmt.Sprint(err), errFirstProposal.Error()) {
+					withheld <- method
+				}
+			})
+		}
+		callers.Wait()
+		members[leader].signal(syscall.SIGCONT)
+		for range len(withheld) {
+			delete(calls, <-withheld)
+		}
+	}
 }

@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -59,7 +58,7 @@ func (w *wholeTerms) endedWhole(committed fleet.Term, termAt func(index uint64) 
 	w.mu.Unlock()
 	if !over {
 		return 0
-	} else if term, err := termAt(uint64(led.Index)); err != nil || fleet.Term(term) != led.Term {
+	} else if term, err := termAt(uint64(led.Index)); err != nil || !gate.EndedWhole(led, fleet.Term(term)) {
 		return 0
 	}
 	w.learn(led.Term)
@@ -76,7 +75,7 @@ func (w *wholeTerms) learn(term fleet.Term) {
 func (w *wholeTerms) cover(lost []gate.Sent) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return !slices.ContainsFunc(lost, func(s gate.Sent) bool { return !slices.Contains(w.known, s) })
+	return gate.InNoLog(lost, w.known)
 }
 
 // vouchForTerm tells the others if the last term that this member led has turned out whole.

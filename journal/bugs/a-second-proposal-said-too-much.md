@@ -1,0 +1,26 @@
+# A second proposal's reply said too much
+
+**Found by** a model reader of [the first fix](an-override-flipped-an-answered-transaction.md).
+
+**How it showed.** With the leader paused, a follower proposed `Lock`, `Campaign`, `Proclaim` and `LeaseRevoke` again, and told each client that it was refused. An override from that leader could still have carried them out. A put with `prev_kv`, a deletion or a transaction with a read could also name values that its first proposal never met.
+
+**Cause.** Only puts and transactions were judged, and only by their branches.
+
+**Fix.** Every call that changes something is judged. While its first proposal may be in a log, its reply may say that the write was made, and no more. The rule is `gate.InNoLog`.
+
+**Cost.** More kinds of write get `Unavailable` if they were on their way to a leader that was lost. Plain puts, successful compare-and-swaps, deletions of one key that existed, grants and locks are still only delayed.
+
+## Why those can't be answered
+
+Take a leader L, and a follower F that forwards it a write. L logs it after an entry of its own, and is cut off.
+
+1. F had got both entries, counted its own copy, and answered by them.
+2. F had got neither. It proposes the write again under the next leader, with another result.
+
+All but L are then lost, and a person overrides. L's disk is the same in both runs, so the override does the same. If it drops the write, run 1 loses an acknowledged write that its source held. If it keeps it, any result that run 2 gave is contradicted. More syncs at L only move that moment.
+
+The runs differ only if F tells somebody outside the cluster, before it answers, where L's term ended. The ledger could hold that, and an override could cut L's log there. That is not built. It would shorten logs in an override, and the answer would still be withheld while the ledger is down.
+
+**What remains.** After such an override, a write has another revision than its reply named, as does all that follows the guarantee.
+
+**Tests.** `TestNoKindOfWriteIsRefusedWhileALostLeaderMayHaveLoggedIt`, `TestASecondProposalIsAnsweredOnlyIfTheFirstCanWriteNothingElse`, and two weakened forms of rule 20.

@@ -44,8 +44,8 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	}
 	checkpointEvery, bodyTimeout = 2*time.Second, 10*time.Second
-	if os.Getenv(forgetful) != "" {
-		tokenIdle = time.Second
+	if idle, err := time.ParseDuration(os.Getenv(forgetful) + "s"); err == nil {
+		tokenIdle = idle
 	}
 	if os.Getenv(endlessCompaction) != "" {
 		compactionRest = time.Hour

@@ -3,9 +3,7 @@ package member
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"requorum/internal/node/pace"
@@ -14,15 +12,20 @@ import (
 )
 
 // askWait is how long a call waits for the other members to say what they know of its token.
-const shareLoginsEvery, askWait = time.Minute, time.Second
+const askWait = time.Second
+
+// untoldFor is how long after the others were told of a token's use they hear of no further one.
+func untoldFor() time.Duration { return tokenIdle / 5 }
 
 // askLogin asks a member what it knows of one token.
 var askLogin = rpc.New[loginsRequest, loginState]("peer/login", pki.Member)
 
-// loginState has neither set if the member has not run for long enough to know.
+// loginState has nothing set if the member has not run for long enough to know.
 type loginState struct {
 	Live  bool `json:"live"`
 	Ended bool `json:"ended"`
+	// Barely is set if a use that it was never told of could have kept the token live.
+	Barely bool `json:"barely,omitzero"`
 }
 
 // noteLogins tells a member of tokens that are in use at another.
@@ -41,68 +44,70 @@ type logins struct {
 	untold    untold
 
 	mu   sync.Mutex
-	used map[string]time.Time
-	// news were used here since the others were last told.
-	news map[string]bool
+	used map[string]usage
 }
 
-func (l *logins) note(serial string, here bool, now time.Time) {
+// usage has the last use that this member knows of, and the last that all were told of.
+type usage struct{ last, told time.Time }
+
+// note reports whether the others must be told of a use here.
+func (l *logins) note(serial string, here bool, now time.Time) (news bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.used == nil {
-		l.used, l.news = map[string]time.Time{}, map[string]bool{}
+		l.used = map[string]usage{}
 	}
-	l.used[serial] = now
-	if here {
-		l.news[serial] = true
+	u := usage{now, l.used[serial].told}
+	news = here && now.Sub(u.told) >= untoldFor()
+	if news || !here {
+		u.told = now
 	}
+	l.used[serial] = u
+	return news
 }
 
 func (l *logins) state(serial string, now time.Time) loginState {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	live := now.Sub(l.used[serial]) < tokenIdle
-	return loginState{Live: live, Ended: !live && now.Sub(l.began) >= tokenIdle}
+	u := l.used[serial]
+	live := now.Sub(u.last) < tokenIdle
+	return loginState{Live: live, Ended: !live && now.Sub(l.began) >= tokenIdle, Barely: !live && !u.stale(now)}
 }
 
+func (u usage) stale(now time.Time) bool { return now.Sub(u.told) >= tokenIdle+untoldFor() }
+
 // use reports whether a token may still be live, and if so keeps it that way.
-func (l *logins) use(serial string, now time.Time) bool {
-	live := !l.state(serial, now).Ended
+func (m *member) use(serial string) bool {
+	live := !m.logins.state(serial, time.Now()).Ended
 	if live {
-		l.note(serial, true, now)
+		m.keepLive(serial)
 	}
 	return live
 }
 
-func (l *logins) takeNews(now time.Time) []string {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	maps.DeleteFunc(l.used, func(_ string, at time.Time) bool { return now.Sub(at) >= tokenIdle })
-	defer clear(l.news)
-	return slices.Collect(maps.Keys(l.news))
+// keepLive tells the others at once, since this member may stop at any time.
+func (m *member) keepLive(serial string, passwords ...match) {
+	if m.logins.note(serial, true, time.Now()) {
+		m.announce(serial, passwords)
+	}
 }
 
-// shareLogins keeps a token that is in use here good at the other members, and learns of their logins.
+func (l *logins) prune(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.used, func(_ string, u usage) bool { return u.stale(now) })
+}
+
+// shareLogins learns of the other members' logins, and forgets those that have ended.
 func (m *member) shareLogins(ctx context.Context) {
 	go m.fetchMatches(ctx)
-	for pace.Sleep(ctx, shareLoginsEvery) {
-		if news := m.logins.takeNews(time.Now()); len(news) > 0 {
-			m.tellOfLogins(ctx, news)
-		}
+	for pace.Sleep(ctx, untoldFor()) {
+		m.logins.prune(time.Now())
 	}
 }
 
 // tellWait bounds a call that only passes news on, and is made again if it fails.
 const tellWait = 300 * time.Millisecond
-
-// tellOfLogins may fail. A member that misses the news makes the client log in again, at worst.
-func (m *member) tellOfLogins(ctx context.Context, serials []string) {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
-	m.toPeers(func(address string, ref peerRef) {
-		_, _ = noteLogins.Call(ctx, m.peers, address, loginsRequest{ref, serials})
-	})
-}
 
 func (m *member) noteLogins(_ context.Context, req loginsRequest) (none rpc.None, _ error) {
 	if err := m.expectPeer(req.peerRef); err != nil {
@@ -115,27 +120,46 @@ func (m *member) noteLogins(_ context.Context, req loginsRequest) (none rpc.None
 }
 
 // isLive reports whether a token has been used lately, and if so keeps it live. This member may have missed
-// the news, or be too new to know, so it asks the others. It takes a token of which nobody can know.
+// the news, or be too new to know, so it asks the others.
 func (m *member) isLive(ctx context.Context, serial string) bool {
-	if !m.logins.state(serial, time.Now()).Live {
-		ctx, cancel := context.WithTimeout(ctx, askWait)
-		defer cancel()
-		var live, ended atomic.Bool
-		m.toPeers(func(address string, ref peerRef) {
-			state, _ := askLogin.Call(ctx, m.peers, address, loginsRequest{ref, []string{serial}}) // one that is silent knows nothing
-			ended.CompareAndSwap(false, state.Ended)
-			if state.Live {
-				live.Store(true)
-				cancel()
-			}
-		})
-		if live.Load() {
-			m.logins.note(serial, true, time.Now())
-		} else if ended.Load() {
-			return false
-		}
+	states := []loginState{m.logins.state(serial, time.Now())}
+	if !states[0].Live {
+		states = append(m.askAbout(ctx, serial), m.logins.state(serial, time.Now()))
 	}
-	return m.logins.use(serial, time.Now())
+	live := mayBeLive(states)
+	if live {
+		m.keepLive(serial)
+	}
+	return live
+}
+
+func (m *member) askAbout(ctx context.Context, serial string) (states []loginState) {
+	ctx, cancel := context.WithTimeout(ctx, askWait)
+	defer cancel()
+	var mu sync.Mutex
+	m.toPeers(func(address string, ref peerRef) {
+		state, _ := askLogin.Call(ctx, m.peers, address, loginsRequest{ref, []string{serial}}) // one that is silent knows nothing
+		if state.Live {
+			cancel()
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		states = append(states, state)
+	})
+	return states
+}
+
+// mayBeLive judges by every member's word. It takes a token of which nobody can know, and one whose last use may
+// have been at a member that has since restarted or fallen silent.
+func mayBeLive(states []loginState) bool {
+	var ended, barely, unsure bool
+	for _, s := range states {
+		if s.Live {
+			return true
+		}
+		ended, barely, unsure = ended || s.Ended, barely || s.Barely, unsure || !s.Ended
+	}
+	return !ended || barely && unsure
 }
 
 func (m *member) answerLogin(_ context.Context, req loginsRequest) (loginState, error) {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"runtime"
 	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -125,8 +124,7 @@ func (m *member) authenticate(ctx context.Context, req *pb.AuthenticateRequest) 
 	case err != nil:
 		return nil, err
 	}
-	m.logins.note(serial, true, time.Now())
-	m.announce(serial, m.logins.passwords.of(req.Name))
+	m.keepLive(serial, m.logins.passwords.of(req.Name))
 	header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.node.MemberID()), Revision: m.node.KV().Rev(), RaftTerm: m.node.Term()}
 	return &pb.AuthenticateResponse{Header: header, Token: m.sign(req.Name, serial, hash)}, nil
 }

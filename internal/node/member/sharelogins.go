@@ -30,15 +30,18 @@ type untold struct {
 	telling bool
 }
 
-// announce has the others told of a login soon. Until then they would ask about its token.
-func (m *member) announce(serial string, password match) {
+// announce has the others told of a login or a use soon. Until then they would ask about its token.
+func (m *member) announce(serial string, passwords []match) {
 	u := &m.logins.untold
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.matches == nil {
 		u.matches = map[string]match{}
 	}
-	u.serials, u.matches[password.User] = append(u.serials, serial), password
+	u.serials = append(u.serials, serial)
+	for _, password := range passwords {
+		u.matches[password.User] = password
+	}
 	if !u.telling {
 		u.telling = true
 		go m.tellUntold()

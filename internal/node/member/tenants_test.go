@@ -66,11 +66,16 @@ func TestALoginOutlivesRestartsAndEndsWithItsPassword(t *testing.T) {
 func TestATokenThatNobodyUsesEnds(t *testing.T) {
 	began := time.Now()
 	l, after := logins{began: began}, func(idles float64) time.Time { return began.Add(time.Duration(idles * float64(tokenIdle))) }
-	require.True(t, l.use("busy", after(0.5)) && l.use("idle", after(0.5)) && l.use("busy", after(1.4)))
-	l.note("elsewhere", false, after(1.5))
-	require.ElementsMatch(t, []string{"busy", "idle"}, l.takeNews(after(1.4)))
-	require.True(t, l.use("busy", after(2)) && l.use("elsewhere", after(2)))
-	require.False(t, l.use("idle", after(2)) || l.use("unknown", after(2)))
+	require.True(t, l.note("busy", true, after(0.5)) && l.note("idle", true, after(0.5)) && l.note("busy", true, after(1.4)), "the others are told")
+	require.False(t, l.note("busy", true, after(1.5)) || l.note("elsewhere", false, after(1.5)))
+	require.True(t, l.state("busy", after(2)).Live && l.state("elsewhere", after(2)).Live)
+	for _, serial := range []string{"idle", "unknown"} {
+		require.False(t, mayBeLive([]loginState{l.state(serial, after(2)), {}}), serial)
+	}
+	// It may have been used again at 1.65, with no word to this member.
+	require.True(t, mayBeLive([]loginState{l.state("elsewhere", after(2.6)), {}}), "the other has restarted")
+	require.False(t, mayBeLive([]loginState{l.state("elsewhere", after(2.6)), {Ended: true}}))
+	require.False(t, mayBeLive([]loginState{l.state("elsewhere", after(2.8)), {}}))
 }
 
 func TestAClientThatOffersBothProtocolsGetsEither(t *testing.T) {

@@ -274,7 +274,7 @@ func (m *member) streamWithLogin(handler grpc.StreamHandler) grpc.StreamHandler 
 			if signed, _ := m.signed(t); !signed && m.node.AuthStore().IsAuthEnabled() {
 				end(errLoginEnded)
 			}
-			m.logins.use(t.serial, time.Now()) // a stream that is in use keeps its token live, and revives none
+			m.use(t.serial) // a stream that is in use keeps its token live, and revives none
 			return ctx.Err()
 		}})
 		if errors.Is(context.Cause(ctx), errLoginEnded) {

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"syscall"
@@ -49,7 +50,7 @@ func TestATokenFromEntriesThatWereLostIsRefusedAndNotWaitedFor(t *testing.T) {
 	require.NoError(t, errOf(kv.Put(with(fresh.Token), &pb.PutRequest{Key: []byte("k")})), "another member's new token is good at once")
 }
 
-// forgetful is set in the environment of a member whose tokens end after a second.
+// forgetful is set in the environment of a member whose tokens end after so many seconds.
 const forgetful = "TEST_FORGETFUL"
 
 func TestANewMemberRevivesNoTokenThatAnotherKnowsToHaveEnded(t *testing.T) {
@@ -78,6 +79,43 @@ func TestANewMemberRevivesNoTokenThatAnotherKnowsToHaveEnded(t *testing.T) {
 		err := errOf(kv.Range(metadata.AppendToOutgoingContext(c.context(), rpctypes.TokenFieldNameGRPC, token), &pb.RangeRequest{Key: key}))
 		return errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
 	}))
+}
+
+func TestATokenOutlivesTheMemberWhereItWasUsed(t *testing.T) {
+	t.Parallel()
+	const idle = 10 * time.Second
+	c := newCluster(t)
+	members := c.form(3)
+	launch := func(p *process) {
+		p.kill()
+		cmd := p.command()
+		cmd.Env = append(cmd.Env, fmt.Sprint(forgetful, "=", idle.Seconds()))
+		p.launch(cmd).state()
+	}
+	for _, p := range members {
+		launch(p)
+	}
+	serve(time.Hour, members...)
+	c.enableAuth(members[0].client())
+	read := func(p *process, login context.Context) error {
+		return errOf(pb.NewKVClient(p.dial(c.tenant)).Range(login, &pb.RangeRequest{Key: key}))
+	}
+	var err error
+	for range 10 { // on a busy machine, a token can rightly end between two uses
+		login := members[0].login()
+		issued := time.Now()
+		time.Sleep(idle / 2)
+		err = read(members[0], login)
+		time.Sleep(idle / 4)
+		members[0].kill()
+		time.Sleep(time.Until(issued.Add(idle * 5 / 4)))
+		if err = errors.Join(err, read(members[1], login)); err == nil {
+			break
+		}
+		launch(members[0])
+		serve(time.Hour, members...)
+	}
+	require.NoError(t, err)
 }
 
 func TestAnEventOnAQuietWatchRevivesNoToken(t *testing.T) {

@@ -1,6 +1,6 @@
 # A watch "from now" resumes one revision early
 
-**Found by** a model tester of unusual requests. It is still open.
+**Found by** a model tester of unusual requests. It is still open for a member that crashes or a connection that breaks.
 
 **How it showed.** After `put k`, `del k` and `etcdctl watch k`, the members were killed and restarted. The watch printed the deletion, though nobody had written since it began.
 
@@ -17,4 +17,8 @@ beforehand. `serveSubstream` (`client/v3/watch.go`) takes its next revision from
 
 Naming the start revision at the gate changes none of these. A repeated event is the smallest harm of the four.
 
-**Test.** `member` `TestAWatchFromNowThatResumesGetsNothingFromBefore`, which is expected to fail.
+A notice that waits for a quiet moment has the second row's harm. A caller that puts a key, watches it, and reads the first event of the first response would fail with no fault at all, and a crash within that moment would still show the bug.
+
+**What is fixed.** A member that ends a stream itself, as at a planned stop or a loss of quorum, first sends that notice (`member/fromnow.go`). It goes only to a Go client, and only for a watch that would otherwise get the earlier write, so nobody gets a response who would have got none. A relayed watch gets one only at the cutover.
+
+**Tests.** `member` `TestAWatchFromNowThatIsSentAwayGetsNothingFromBefore`. `TestAWatchFromNowThatResumesGetsNothingFromBefore` kills the member, and is expected to fail.

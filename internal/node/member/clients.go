@@ -119,6 +119,7 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 				s = &proxyWatches{ServerStream: s, conn: conn}
 			}
 			watches := newPartingWatches(s)
+			defer m.moveOn(s.Context(), watches)
 			defer context.AfterFunc(leaving, func() {
 				watches.part(ctx, m.compactedTo)
 				end()

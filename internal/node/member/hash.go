@@ -67,11 +67,10 @@ func (n *node) eachKey(ctx context.Context, revision int64, visit func(kv *mvccp
 
 // writeChanges covers the revisions from first up to, but without, end.
 func (n *node) writeChanges(sum io.Writer, first, end int64) (written int) {
-	key := func(revision int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()) }
 	tx := n.Backend().ConcurrentReadTx()
 	defer tx.RUnlock()
 	// With a limit, etcd would favour the rows that it has yet to commit, and skip others.
-	keys, values := tx.UnsafeRange(schema.Key, key(first), key(end), 0)
+	keys, values := tx.UnsafeRange(schema.Key, firstRowOf(first), firstRowOf(end), 0)
 	var last []byte
 	for i, row := range keys {
 		// From a commit until the next write, the rows of that commit come twice.
@@ -82,4 +81,8 @@ func (n *node) writeChanges(sum io.Writer, first, end int64) (written int) {
 		}
 	}
 	return written
+}
+
+func firstRowOf(revision int64) []byte {
+	return mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes())
 }

@@ -3,7 +3,9 @@ package member
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -171,6 +173,34 @@ func TestAWatchFromNowThatResumesGetsNothingFromBefore(t *testing.T) {
 		result = fmt.Errorf("it got the write %s it began", value)
 	}
 	known.Bug{Name: "a-watch-from-now-resumes-early", Symptom: "the write before it began"}.Always(t, result)
+}
+
+func TestAWatchFromNowThatIsSentAwayGetsNothingFromBefore(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	var values []string
+	for range 10 { // a starved member stops without waiting for its streams
+		client := p.client()
+		c.put(client, "k", "before")
+		touched, other := client.Watch(c.context(), "k", clientv3.WithPrefix()), client.Watch(c.context(), "other")
+		p.signal(syscall.SIGTERM)
+		<-p.exited
+		serve(time.Hour, p.run())
+		c.put(client, "k", "after")
+		c.put(client, "other", "")
+		require.NotEmpty(t, (<-other).Events, "a watch that resumes rightly is sent no progress")
+		first := <-touched
+		if first.IsProgressNotify() {
+			first = <-touched
+		}
+		require.NotEmpty(t, first.Events, first.Err())
+		if values = append(values, string(first.Events[0].Kv.Value)); slices.Contains(values, "after") {
+			break
+		}
+	}
+	require.Contains(t, values, "after")
 }
 
 func TestAReadOfKeysOnlyHasTheirLeases(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
@@ -30,8 +31,9 @@ type partingWatches struct {
 	answer   func()
 
 	mu sync.Mutex
-	// starts are those of the watches that await their replies, which come in order.
-	starts []fleet.Revision
+	// creating are the watches that await their replies, which come in order.
+	creating []*pb.WatchCreateRequest
+	unheard  map[int64]unheard
 	// resume has the revision that each watch would resume from.
 	resume map[int64]fleet.Revision
 	// compacted is set when the stream is to end.
@@ -39,7 +41,7 @@ type partingWatches struct {
 }
 
 func newPartingWatches(inner grpc.ServerStream) *partingWatches {
-	s := &partingWatches{ServerStream: inner, answered: make(chan struct{}), resume: map[int64]fleet.Revision{}}
+	s := &partingWatches{ServerStream: inner, answered: make(chan struct{}), resume: map[int64]fleet.Revision{}, unheard: map[int64]unheard{}}
 	s.answer = sync.OnceFunc(func() { close(s.answered) })
 	return s
 }
@@ -95,7 +97,7 @@ func (s *partingWatches) RecvMsg(m any) error {
 	if create := m.(*pb.WatchRequest).GetCreateRequest(); create != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.starts = append(s.starts, fleet.Revision(create.StartRevision))
+		s.creating = append(s.creating, proto.CloneOf(create))
 	}
 	return nil
 }
@@ -135,11 +137,14 @@ func (s *partingWatches) note(r *pb.WatchResponse) (send []*pb.WatchResponse, la
 // follow takes a response as a client does. It needs mu.
 func (s *partingWatches) follow(r *pb.WatchResponse) {
 	revision := fleet.Revision(r.Header.GetRevision())
-	if r.Created && len(s.starts) > 0 {
-		if s.starts[0] != 0 {
-			revision = s.starts[0]
+	delete(s.unheard, r.WatchId)
+	if r.Created && len(s.creating) > 0 {
+		if start := s.creating[0].StartRevision; start != 0 {
+			revision = fleet.Revision(start)
+		} else if !r.Canceled {
+			s.unheard[r.WatchId] = unheard{s.creating[0], r}
 		}
-		s.starts = s.starts[1:]
+		s.creating = s.creating[1:]
 	}
 	switch _, live := s.resume[r.WatchId]; {
 	case r.Canceled:
@@ -151,10 +156,17 @@ func (s *partingWatches) follow(r *pb.WatchResponse) {
 	case live:
 		s.resume[r.WatchId] = revision + 1
 	case r.WatchId == clientv3.InvalidWatchID: // it is of all, since no watch has that ID
+		clear(s.unheard)
 		for id := range s.resume {
 			s.resume[id] = revision + 1
 		}
 	}
+}
+
+func (s *partingWatches) stillUnheard() []unheard {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Values(s.unheard))
 }
 
 // compactedTo is the oldest revision that a watch can start from.

@@ -8,6 +8,6 @@
 
 **Fix.** Only an admin gets those words, and an `EtcdCluster`'s status leaves out what differs. A URL with a login or a query is refused without being repeated. Each order writes its event.
 
-**What remains.** The ledger's files may keep a password after its record has dropped it. The operator's log names the key that differs.
+[A later fix](four-gaps-of-an-adoption.md) covers the ledger's files and the operator's log.
 
 **Tests.** `adopter` `TestAViewerIsNotShownWhatDiffers` and `TestARefusedURLsPasswordIsNotRepeated`, and `TestAbortAndAFileOfAdoptions`.

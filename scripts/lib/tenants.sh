@@ -51,7 +51,7 @@ adopt() {
     await 60 "a refusal" unsynced moved may-adopt && kubectl annotate namespace green requorum.dev/may-adopt=true &&
     await 180 "the copy" is etcdcluster/moved .status.adoption.stage Following && reachable moved && await 60 "a write" call moved kv/put b2xk &&
     await 60 "no lag" is etcdcluster/moved .status.adoption.lag 0 && as green patch etcdcluster moved --type merge -p '{"spec": {"adopt": {"goal": "Cutover"}}}' &&
-    await 180 "the cutover" is etcdcluster/moved .status.adoption.stage Adopted && kill -KILL $! && holds moved b2xk && [ "$(field etcdcluster/moved .status.adoption.revision)" -ge 2 ]
+    await 180 "the cutover" is etcdcluster/moved .status.adoption.stage Adopted && { kill -KILL $! 2>/dev/null || true; } && holds moved b2xk && [ "$(field etcdcluster/moved .status.adoption.revision)" -ge 2 ]
 }
 
 export -f as open_namespace serve ask unsynced call reachable tenants has_value holds kept_apart fleet_lacks namespaces_go adopt

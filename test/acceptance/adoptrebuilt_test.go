@@ -14,16 +14,17 @@ import (
 	"google.golang.org/grpc"
 
 	"requorum/internal/core/adoption"
+	"requorum/internal/core/message"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/api"
 )
 
-func TestAdoptionsOnPlainHostsOutliveTheLedger(t *testing.T) {
-	t.Parallel()
+// adoptingOnHosts starts an operator and three machines. The gateway has joined, and does not run.
+func adoptingOnHosts(t *testing.T) (u user, operator, gatewayDir string, stop func()) {
 	u, host, sites := onHosts(t)
 	u.run("init", "--operator", "a="+host+":5000", "--backup-url", t.TempDir(), "--endpoint", host+":{port}")
-	operator := filepath.Join(u.dir, "operators", "op0")
-	stop := u.serve(operator, "--lease", "2s")
+	operator = filepath.Join(u.dir, "operators", "op0")
+	stop = u.serve(operator, "--lease", "2s")
 	u.eventually(func(t *assert.CollectT) { report[[]hosts.MachineState](t, u, "machines") })
 	token := u.file(u.run("token"))
 	for i, zone := range []string{"a", "b", "c"} {
@@ -32,7 +33,13 @@ func TestAdoptionsOnPlainHostsOutliveTheLedger(t *testing.T) {
 		u.serve(dir)
 	}
 	u.run("join", filepath.Join(sites, "gateway"), "--token-file", token, "--gateway", "--name", "clients", "--bind", host)
-	gateway := exec.Command(u.binary, "serve", filepath.Join(sites, "gateway"))
+	return u, operator, filepath.Join(sites, "gateway"), stop
+}
+
+func TestAdoptionsOnPlainHostsOutliveTheLedger(t *testing.T) {
+	t.Parallel()
+	u, operator, gatewayDir, stop := adoptingOnHosts(t)
+	gateway := exec.Command(u.binary, "serve", gatewayDir)
 	background(t, gateway)
 	program := ownEtcd(t)
 	old, other, caught := u.startOld(program, 1, false), u.startOld(program, 1, false), u.startOld(program, 1, false)
@@ -50,7 +57,7 @@ func TestAdoptionsOnPlainHostsOutliveTheLedger(t *testing.T) {
 	_, err = watches.Recv()
 	require.ErrorContains(t, err, "its gateway is stopping")
 	_ = gateway.Wait()
-	u.serve(filepath.Join(sites, "gateway"))
+	u.serve(gatewayDir)
 
 	// The ledger is rebuilt from a disk that knows nothing of a cutover.
 	ledger, earlier := filepath.Join(operator, "ledger"), filepath.Join(t.TempDir(), "ledger")
@@ -92,4 +99,28 @@ func TestAdoptionsOnPlainHostsOutliveTheLedger(t *testing.T) {
 	require.Contains(t, u.run("adopt", "start", "other", "--from", other.urls[0]), "cut over already")
 	u.cutOver(old, m)
 	require.Error(t, other.write())
+}
+
+// The new members never had the old cluster's peer keys, so only a person can resume it.
+func TestACopyWhoseAdoptionWasLostIsListedAsBlocked(t *testing.T) {
+	t.Parallel()
+	u, operator, _, stop := adoptingOnHosts(t)
+	old := u.startOld(ownEtcd(t), 1, true)
+	u.run(u.adoptStart(old)...)
+	stop()
+	u.rebuildFromNothing(operator, "--lease", "2s")
+	awaitState := func(want message.State) {
+		u.eventually(func(t *assert.CollectT) {
+			rows := report[[]message.Summary](t, u, "list")
+			require.Len(t, rows, 1)
+			require.Equal(t, want, rows[0].State)
+		})
+	}
+	u.eventually(func(t *assert.CollectT) {
+		out, _ := u.try("explain", "shop")
+		require.Contains(t, out, "adopt start")
+	})
+	awaitState(message.Blocked)
+	u.eventually(func(t *assert.CollectT) { u.mustRun(t, u.adoptStart(old)...) })
+	awaitState(message.Healthy)
 }

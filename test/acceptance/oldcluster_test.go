@@ -105,7 +105,7 @@ func (o *oldCluster) start(i int) {
 
 func (o *oldCluster) kill(i int) {
 	require.NoError(o.u.t, o.members[i].Process.Kill())
-	require.Error(o.u.t, o.members[i].Wait())
+	_ = o.members[i].Wait() // a cutover may have stopped it first
 }
 
 func (o *oldCluster) enableAuth() {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/control/admin/admintest"
+	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -82,6 +83,8 @@ func TestAnOrderThatIsUnderWayEndsWithItsGiversRevocation(t *testing.T) {
 			})
 		}
 		outcome <- err
+		_, err = bed.Store.UpdateAdoption(ctx, "shop", fleet.Event{}, func(r *adoption.Record) error { r.Ordered = ticket; return nil })
+		outcome <- err
 		return none, nil
 	})
 	reply, client := make(chan error, 1), rpc.NewClient(bed.Credentials(pki.Provisioner, "portal"), pki.Operator)
@@ -94,6 +97,7 @@ func TestAnOrderThatIsUnderWayEndsWithItsGiversRevocation(t *testing.T) {
 	require.NoError(t, bed.Store.Sync(t.Context()))
 	close(revoked)
 	require.Equal(t, fleet.Denied, fleet.ReasonOf(<-outcome))
+	require.Equal(t, fleet.Denied, fleet.ReasonOf(<-outcome), "an order about an adoption")
 	require.Error(t, <-reply, "its connection was closed")
 	require.False(t, bed.Record("billing").Deleting)
 }

@@ -40,8 +40,8 @@ type Adopter struct {
 	// Scratch is a directory for snapshots on their way.
 	Scratch string
 
-	// imported has the UIDs of clusters that have said that they never were a copy.
-	imported sync.Map
+	// imported has the UIDs of clusters that have said that they never were a copy, and following those that have said that they are one.
+	imported, following sync.Map
 
 	mu      sync.Mutex
 	records map[fleet.ClusterName]ledger.Adoption
@@ -116,6 +116,7 @@ func (a *Adopter) note(r ledger.Adoption) {
 		a.records, a.running = map[fleet.ClusterName]ledger.Adoption{}, map[fleet.ClusterName]*attempt{}
 	}
 	if r.At > a.records[r.Spec.Name].At {
+		r.Source.Password = a.decrypted(r.Source.Password)
 		a.records[r.Spec.Name] = r
 	}
 }
@@ -127,7 +128,7 @@ func (a *Adopter) cached(name fleet.ClusterName) ledger.Adoption {
 }
 
 func (a *Adopter) update(ctx context.Context, name fleet.ClusterName, e fleet.Event, change func(*adoption.Record) error) (ledger.Adoption, error) {
-	r, err := a.Store.UpdateAdoption(ctx, name, e, change)
+	r, err := a.Store.UpdateAdoption(ctx, name, e, a.inTheClear(change))
 	if err == nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()

@@ -145,8 +145,16 @@ func (t *attempt) giveUpIf(ctx context.Context, failure error) error {
 	if !ends {
 		return nil
 	}
-	slog.Warn("giving up an adoption", "cluster", t.name, "why", cause.Detail)
+	slog.Warn("giving up an adoption", "cluster", t.name, "why", forTheLog(cause.Refusal))
 	return t.change(ctx, func(r *adoption.Record) *fleet.Refusal { return r.Abort(cause.Refusal) })
+}
+
+// forTheLog leaves out what differs, since that names a tenant's keys and users.
+func forTheLog(cause *fleet.Refusal) string {
+	if cause.Reason == fleet.Diverged {
+		return "the copy can't be made the same as the old cluster, and `requorum adopt status` tells an admin why"
+	}
+	return cause.Detail
 }
 
 // pass looks, and takes one step. It fails only if the attempt must end.
@@ -219,7 +227,7 @@ func (t *attempt) resort(ctx context.Context, r adoption.Record, action adoption
 
 // putOff ends the attempt, so that the next one removes its votes.
 func (t *attempt) putOff(ctx context.Context, cause *fleet.Refusal) error {
-	slog.Warn("putting a cutover off", "cluster", t.name, "why", cause.Detail)
+	slog.Warn("putting a cutover off", "cluster", t.name, "why", forTheLog(cause))
 	return cmp.Or(t.note(ctx, func(r *adoption.Record) { r.PutOff(cause) }), errAfresh)
 }
 
@@ -420,6 +428,9 @@ func (t *attempt) open(ctx context.Context) error {
 		pause = time.Since(t.paused)
 	}
 	slog.Info("adopted", "cluster", t.name, "revision", t.record().Revision, "pause", pause)
+	if t.seats != nil && t.claimed.Has(c) {
+		t.seats.dismissMembers(ctx)
+	}
 	return t.note(ctx, func(r *adoption.Record) {
 		r.Pause = cmp.Or(r.Pause, pause)
 		r.Finish(c.History)

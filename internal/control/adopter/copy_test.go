@@ -3,8 +3,11 @@ package adopter
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -62,8 +65,8 @@ func startShop(t *testing.T, r adoption.Record, state api.CopyState) shop {
 	}
 	look.Record.Spec.Seed = new(fleet.Backup)
 	bed.Add(look)
-	deps := admin.Deps{Store: bed.Store, Backups: bed.Backups, Members: rpc.NewClient(bed.Credentials(pki.Operator, "op0"), pki.Member)}
-	s := shop{&Adopter{Server: &admin.Server{Deps: deps}}, bed}
+	deps := admin.Deps{Store: bed.Store, Authority: bed.Authority, Backups: bed.Backups, Members: rpc.NewClient(bed.Credentials(pki.Operator, "op0"), pki.Member)}
+	s := shop{&Adopter{Server: &admin.Server{Deps: deps}, Self: "op0", Owner: func(fleet.ClusterName) fleet.OperatorID { return "op0" }}, bed}
 	s.Mount(bed.Mux)
 	if r.Stage != "" {
 		r.UID, r.Spec = look.Record.UID, look.Record.Spec
@@ -115,6 +118,44 @@ func TestAViewerIsNotShownWhatDiffers(t *testing.T) {
 		require.NoError(t, err)
 		check(t, all[0].Cause.Detail, "alice")
 	}
+}
+
+func TestTheLogDoesNotSayWhatDiffers(t *testing.T) {
+	s := startShop(t, adoption.Record{Stage: adoption.Following}, api.CopyState{})
+	file, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer file.Close()
+	defer slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	slog.SetDefault(slog.New(slog.NewTextHandler(file, nil)))
+	require.NoError(t, s.attempt().giveUpIf(t.Context(), differ("the key alice", "one", "another")))
+	logged, err := os.ReadFile(file.Name())
+	require.NoError(t, err)
+	require.Contains(t, string(logged), "giving up")
+	require.NotContains(t, string(logged), "alice")
+	require.Contains(t, s.cached("shop").Cause.Detail, "alice")
+}
+
+func TestTheLedgerIsNotGivenThePassword(t *testing.T) {
+	s := startShop(t, adoption.Record{Stage: adoption.Copying, Source: adoption.Source{Password: "hunter22"}}, api.CopyState{})
+	stored := func() string {
+		require.NoError(t, s.attempt().confirm(t.Context()))
+		require.Equal(t, "hunter22", s.cached("shop").Source.Password)
+		all, err := s.Store.Adoptions(t.Context(), 0)
+		require.NoError(t, err)
+		return all[0].Source.Password
+	}
+	require.NotContains(t, stored(), "hunter22")
+
+	_, err := s.Store.UpdateAdoption(t.Context(), "shop", fleet.Event{}, func(r *adoption.Record) error { r.Source.Password = "hunter22"; return nil })
+	require.NoError(t, err)
+	require.Equal(t, "hunter22", stored(), "an earlier release stored it, and may still need it")
+}
+
+func TestEveryOperatorKnowsOfACopyWhoseAdoptionWasLost(t *testing.T) {
+	s := startShop(t, adoption.Record{}, api.CopyState{Copy: new(adoption.Copy)})
+	s.Self = "op1"
+	require.NoError(t, s.remember(t.Context(), s.cluster("shop")))
+	require.True(t, s.Forgotten(s.cluster("shop")))
 }
 
 func TestARefusedURLsPasswordIsNotRepeated(t *testing.T) {

@@ -31,13 +31,23 @@ func (a *Adopter) mayBeForgotten(c fleet.Cluster) bool {
 	return !imported && a.cached(c.Spec.Name).UID != c.UID
 }
 
-// search asks this operator's share of such clusters until each has answered.
+// Forgotten reports whether a cluster is a copy that nobody feeds, since its adoption is not on record. It takes no write of its
+// own, and its seats may have left the old cluster with no quorum. A nil adopter knows of none.
+func (a *Adopter) Forgotten(c fleet.Cluster) bool {
+	if a == nil || !a.mayBeForgotten(c) {
+		return false
+	}
+	_, follows := a.following.Load(c.UID)
+	return follows
+}
+
+// search asks such clusters until each has answered. Every operator does, since any may be asked for a listing.
 func (a *Adopter) search(ctx context.Context) {
 	for rounds := map[fleet.ClusterUID]int{}; pace.Sleep(ctx, searchEvery); {
 		var asking errgroup.Group
 		asking.SetLimit(searchesAtOnce)
 		for r := range a.Store.Each {
-			if r.Phase != fleet.Open || !a.mayBeForgotten(r.Cluster) || a.outdated() || a.Owner(r.Spec.Name) != a.Self {
+			if r.Phase != fleet.Open || !a.mayBeForgotten(r.Cluster) || a.outdated() {
 				continue
 			}
 			rounds[r.UID]++
@@ -54,10 +64,21 @@ func (a *Adopter) search(ctx context.Context) {
 	}
 }
 
-// remember puts a cluster's adoption back on record, if its members say that it had one.
+// remember puts a cluster's adoption back on record, if its members say that it had one and it falls to this operator.
 func (a *Adopter) remember(ctx context.Context, c fleet.Cluster) error {
-	switch word, answered := a.wordOf(ctx, c); {
-	case !answered:
+	word, answered := a.wordOf(ctx, c)
+	if !answered {
+		return nil
+	} else if word.Follows {
+		a.following.Store(c.UID, true)
+	} else {
+		a.following.Delete(c.UID)
+	}
+	switch {
+	case !word.Opened && !word.Follows:
+		a.imported.Store(c.UID, true)
+		return nil
+	case a.Owner(c.Spec.Name) != a.Self:
 		return nil
 	case word.Opened: // so that it is opened again if it is restored to before its cutover
 		_, err := a.update(ctx, c.Spec.Name, fleet.Event{}, func(r *adoption.Record) error {
@@ -69,9 +90,6 @@ func (a *Adopter) remember(ctx context.Context, c fleet.Cluster) error {
 			return nil
 		})
 		return err
-	case !word.Follows:
-		a.imported.Store(c.UID, true)
-		return nil
 	case word.Source.Endpoints == nil:
 		return errors.New("no member knows where the old cluster is")
 	default:

@@ -38,8 +38,9 @@ type seats struct {
 	version string
 	files   transport.TLSInfo
 	// ports are by URL. A seat of an earlier attempt has none, and does without: etcd's transport works with either side dialling.
-	ports map[string]*port
-	taken map[fleet.MemberID]*seat
+	ports     map[string]*port
+	taken     map[fleet.MemberID]*seat
+	dismissal dismissal
 }
 
 type port struct {
@@ -89,7 +90,9 @@ func (s *seats) openPort() (string, error) {
 		_ = json.NewEncoder(w).Encode(version.Versions{Server: s.version, Cluster: version.Cluster(s.version) + ".0"}) // it asks again
 	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if seat := p.seat.Load(); seat == nil {
+		if seat := p.seat.Load(); s.dismissal.concerns(r) {
+			w.WriteHeader(http.StatusGone)
+		} else if seat == nil {
 			http.NotFound(w, r)
 		} else if r.URL.Path == rafthttp.RaftSnapshotPrefix {
 			seat.skipSnapshot(w, r)

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
+	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 )
@@ -49,7 +50,7 @@ func (s *Store) Adoptions(ctx context.Context, after Version) (all []Adoption, _
 }
 
 // UpdateAdoption changes one atomically, which is zero if there is none. It may call change more than once.
-// An event that is not zero is listed if the change takes a new order.
+// A change that takes a new order is checked as other orders are, and its event is listed unless that is zero.
 func (s *Store) UpdateAdoption(ctx context.Context, name fleet.ClusterName, e fleet.Event, change func(*adoption.Record) error) (none Adoption, _ error) {
 	if err := s.corroborate(ctx); err != nil {
 		return none, err
@@ -63,7 +64,7 @@ func (s *Store) UpdateAdoption(ctx context.Context, name fleet.ClusterName, e fl
 			err = change(&r)
 		}
 		if err == nil && r.Ordered != ordered {
-			also.Success, err = s.appendEvent(ctx, key, e)
+			also, err = s.admitOrder(ctx, fleet.Order{Ticket: r.Ordered, Event: e}, key)
 		}
 		if err != nil {
 			return none, err
@@ -74,6 +75,18 @@ func (s *Store) UpdateAdoption(ctx context.Context, name fleet.ClusterName, e fl
 		}
 	}
 	return none, fmt.Errorf("the adoption of %s changed under %d attempts to update it", name, maxSwaps)
+}
+
+// admitOrder returns what must go with the write of an order: its event, and that its giver is still allowed.
+func (s *Store) admitOrder(ctx context.Context, o fleet.Order, key string) (*pb.TxnRequest, error) {
+	found, stillAllowed, err := s.readFor(ctx, o, eventsPrefix+key)
+	if err != nil {
+		return nil, err
+	} else if restate.RebuiltBetween(int64(o.Ticket), found.Header.Revision) {
+		return nil, errRebuiltSince
+	}
+	listed, err := s.listEvent(key, o.Event, found.Responses[0].GetResponseRange().Kvs)
+	return &pb.TxnRequest{Compare: []*pb.Compare{stillAllowed}, Success: listed}, err
 }
 
 // AwaitHeld returns once no old copy of the ledger can be confirmed that lacks a write (rule 17).

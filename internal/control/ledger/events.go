@@ -58,15 +58,6 @@ func inOrder(each ...[]fleet.Event) []fleet.Event {
 	return events
 }
 
-// appendEvent is listEvent for a caller that has not read the record's events.
-func (s *Store) appendEvent(ctx context.Context, key string, e fleet.Event) ([]*pb.RequestOp, error) {
-	kept, err := s.read(ctx, oneKey(eventsPrefix+key))
-	if err != nil {
-		return nil, err
-	}
-	return s.listEvent(key, e, kept)
-}
-
 // listEvent returns the write that adds an event to those of a record, if there is one.
 func (s *Store) listEvent(key string, e fleet.Event, kept []*mvccpb.KeyValue) ([]*pb.RequestOp, error) {
 	earlier, _, err := firstOf[[]fleet.Event](s, kept)

@@ -18,6 +18,8 @@ import (
 // That outlives the record, so a late order can't touch a namesake or make a deleted cluster again.
 const ticketKey, ticketsPrefix = "ticket", "tickets/"
 
+var errRebuiltSince = fleet.Refuse(fleet.Mismatch, "the ledger has been rebuilt since this order was given: give it again if it is still wanted")
+
 // Ticket returns one that is above all before it, in this generation of the ledger and the earlier ones.
 func (s *Store) Ticket(ctx context.Context) (fleet.Ticket, error) {
 	value, err := encode(true, "")
@@ -114,7 +116,7 @@ func enact[T any](ctx context.Context, s *Store, given fleet.Order, key string,
 		case last.Latest(o) >= o.Ticket, !changed && len(o.About) == 0:
 			return firstOf[T](s, found.Responses[0].GetResponseRange().Kvs)
 		case changed && restate.RebuiltBetween(int64(o.Ticket), found.Header.Revision): // later tickets may have been lost
-			return none, 0, fleet.Refuse(fleet.Mismatch, "the ledger has been rebuilt since this order was given: give it again if it is still wanted")
+			return none, 0, errRebuiltSince
 		}
 
 		// An order that changes nothing is noted too, since one before it may yet arrive.

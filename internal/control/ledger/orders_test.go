@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 )
 
@@ -39,6 +40,12 @@ func TestATicketFromBeforeARebuildChangesNothing(t *testing.T) {
 	settings, err := b.stores[0].Settings(t.Context())
 	require.NoError(t, err)
 	require.Nil(t, settings.Pause)
+	adopt := func(o fleet.Order) error {
+		_, err := b.stores[0].UpdateAdoption(t.Context(), "shop", fleet.Event{}, func(r *adoption.Record) error { r.Ordered = o.Ticket; return nil })
+		return err
+	}
+	require.Equal(t, fleet.Mismatch, fleet.ReasonOf(adopt(late)))
+	require.NoError(t, adopt(b.draw()))
 	_, err = b.stores[0].CarryOnSettings(t.Context(), b.draw(), pauseFleet)
 	require.NoError(t, err)
 }

@@ -18,6 +18,7 @@ func (o *Operator) mountAdopter(mux *http.ServeMux, people *admin.Server) *adopt
 		Living: o.peers.living, Owner: o.peers.owner, Hurrying: o.crew.turns.hurrying,
 	}
 	a.Mount(mux)
+	o.adopter.Store(a)
 	backUp := people.BackUp
 	people.BackUp = func(ctx context.Context, req api.BackUpRequest) (fleet.Backup, error) {
 		if !req.KeepAll { // the last one before a deletion only keeps what that destroys

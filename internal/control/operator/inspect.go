@@ -86,6 +86,8 @@ func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 		row.State, row.Voters = message.Disputed, 0
 	case !s.Down() && s.Serving-s.Hung < fleet.Majority(s.Voters):
 		row.State = message.Recovering
+	case !s.Down() && o.adopter.Load().Forgotten(c):
+		row.State = message.Blocked
 	case s.NoSpace && !s.Down():
 		row.State = message.Full
 	case whole && s.Serving == s.Voters && s.Sick == 0:
@@ -143,6 +145,9 @@ func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (mess
 	a.Summary, a.Place = o.Summary(record.Cluster), place
 	if unopened := w.reconciler.Unopened(); unopened != nil {
 		a.Conclusion = "It is ready, but " + unopened.Error()
+	}
+	if a.Verdict == string(plan.None) && o.adopter.Load().Forgotten(record.Cluster) {
+		a.Conclusion = "It is the copy of another etcd, and its adoption was lost with the ledger, so perhaps neither takes writes. Repeat `requorum adopt start`."
 	}
 	if pause := o.pauseOf(record.Cluster); pause != nil {
 		a.Conclusion = "Paused by " + pause.By + " (" + pause.Reason + "). Otherwise: " + a.Conclusion

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/control/admin"
+	"requorum/internal/control/adopter"
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
@@ -108,6 +109,7 @@ type Operator struct {
 	crew      *crew
 	wardens   wardens
 	visits    visits
+	adopter   atomic.Pointer[adopter.Adopter]
 
 	backupTurns backupTurns
 	bridges     bridges

@@ -1,0 +1,60 @@
+package adopter
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/base64"
+
+	"requorum/internal/core/adoption"
+)
+
+// The ledger's log and free pages keep what a record has dropped, and the old cluster's password goes on working in the new one.
+// So the ledger gets it only under a key of the fleet's authority, whose holder can be root in any cluster already.
+
+func (a *Adopter) passwordCipher() (cipher.AEAD, error) {
+	key, err := a.Authority.Secret("the passwords of adoptions")
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}
+
+// decrypted returns a password that release ddde32ba stored as it is.
+func (a *Adopter) decrypted(stored string) string {
+	data, err := base64.StdEncoding.DecodeString(stored)
+	if err != nil || stored == "" {
+		return stored
+	}
+	aead, err := a.passwordCipher()
+	if err == nil {
+		data, err = aead.Open(nil, nil, data, nil)
+	}
+	if err != nil {
+		return stored
+	}
+	return string(data)
+}
+
+// inTheClear shows a change the password, and encrypts a new one. An old one stays as it was, for operators that have yet to be upgraded.
+func (a *Adopter) inTheClear(change func(*adoption.Record) error) func(*adoption.Record) error {
+	return func(r *adoption.Record) error {
+		stored := r.Source.Password
+		was := a.decrypted(stored)
+		r.Source.Password = was
+		if err := change(r); err != nil || r.Source.Password == "" {
+			return err
+		} else if r.Source.Password == was {
+			r.Source.Password = stored
+			return nil
+		}
+		aead, err := a.passwordCipher()
+		if err == nil {
+			r.Source.Password = base64.StdEncoding.EncodeToString(aead.Seal(nil, nil, []byte(r.Source.Password), nil))
+		}
+		return err
+	}
+}

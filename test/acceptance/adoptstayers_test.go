@@ -1,0 +1,68 @@
+package acceptance
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"requorum/internal/lab/known"
+)
+
+// revisionAt is that of a read which needs no quorum.
+func revisionAt(t *testing.T, c *clientv3.Client) (int64, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	reply, err := c.Get(ctx, "k", clientv3.WithSerializable())
+	if err != nil {
+		return 0, err
+	}
+	return reply.Header.Revision, nil
+}
+
+func TestAfterACutoverTheOldMembersAnswerNobody(t *testing.T) {
+	t.Parallel()
+	u := up(t, emptyFleet)
+	old := u.startOld(ownEtcd(t), 3, false)
+	u.run(u.adoptStart(old)...)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	defer cancel()
+	watches, err := pb.NewWatchClient(old.root.ActiveConnection()).Watch(ctx, grpc.WaitForReady(true))
+	require.NoError(t, err)
+
+	shop := u.dialShop("")
+	var before, after *clientv3.PutResponse
+	u.eventually(func(t *assert.CollectT) {
+		before, err = old.root.Put(ctx, "k", "old")
+		require.NoError(t, err)
+	})
+	u.run("adopt", "cutover", "shop", "--wait", "0")
+	u.eventually(func(t *assert.CollectT) {
+		after, err = shop.Put(ctx, "k", "new")
+		require.NoError(t, err)
+		require.NotEqual(t, before.Header.ClusterId, after.Header.ClusterId)
+	})
+	var result error
+	if revision, err := revisionAt(t, old.root); err == nil && revision < after.Header.Revision {
+		result = errors.New("an old member gave a stale read before it stopped")
+	}
+	known.Bug{Name: "old-members-answered-after-a-cutover", Symptom: "before it stopped"}.Sometimes(t, result)
+
+	u.run("adopt", "cutover", "shop")
+	_, err = watches.Recv()
+	require.Error(t, err)
+	require.NoError(t, ctx.Err(), "a watch at the old address stays silent")
+	for i, url := range old.urls {
+		stayer := u.dial([]string{url}, nil, "")
+		require.NoError(t, old.members[i].Wait(), "it stops by itself")
+		old.start(i)
+		_, err := revisionAt(t, stayer)
+		require.Error(t, err, "it serves again after a restart")
+	}
+}

@@ -254,7 +254,7 @@ func adoptCutoverCommand(g *globals) *cobra.Command {
 			return a.Stage == adoption.Adopted, givenUp(a)
 		},
 		tell: func(w io.Writer, a api.Adoption) {
-			fmt.Fprintf(w, "%s takes writes: %s.\nStop the old members now, and never force a new cluster from them. Watches that are still there hear nothing.\n", a.Name, describeCutover(a))
+			fmt.Fprintf(w, "%s takes writes: %s.\nStop any old member that still runs, and never force a new cluster from them.\n", a.Name, describeCutover(a))
 		},
 	}
 	return o.command(g, &cobra.Command{

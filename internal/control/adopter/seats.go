@@ -91,6 +91,7 @@ func (s *seats) openPort() (string, error) {
 	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if seat := p.seat.Load(); s.dismissal.concerns(r) {
+			w.Header().Set("X-Server-Version", version.Version) // or the caller reads no further
 			w.WriteHeader(http.StatusGone)
 		} else if seat == nil {
 			http.NotFound(w, r)

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -26,6 +27,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/livegate"
 	"requorum/internal/node/threads"
 	"requorum/internal/node/volume"
 	"requorum/internal/node/walfile"
@@ -55,7 +57,11 @@ func TestMain(m *testing.M) {
 	config.Bind(flags)
 	_ = flags.Parse(os.Args[2:]) // exits on an error
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	fmt.Fprintln(os.Stderr, Run(ctx, config))
+	run := Run
+	if os.Getenv(faulty) != "" {
+		run = runFaulty
+	}
+	fmt.Fprintln(os.Stderr, run(ctx, config))
 	os.Exit(1)
 }
 
@@ -293,6 +299,7 @@ func serve(lease time.Duration, members ...*process) {
 		// A member that is slow, or is taking a snapshot, says so without waiting.
 		for began := time.Now(); !p.ready(soon - time.Since(began)); time.Sleep(10 * time.Millisecond) {
 			require.Less(p.c.t, time.Since(began), soon, "it never became ready")
+			_, _ = p.look(0) // as its agent does: it goes by its disk's latency at the last look
 		}
 	}
 }
@@ -301,14 +308,30 @@ func serve(lease time.Duration, members ...*process) {
 func (p *process) client() *clientv3.Client { return p.c.client(p.Address.ClientURL()) }
 
 func (c *cluster) client(endpoints ...string) *clientv3.Client {
-	client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: c.tenant.Client(pki.Member), Logger: zap.NewNop()})
+	client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: c.tenant.Client(pki.Member), Logger: zap.NewNop(),
+		DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(askIfWithheld)}})
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = client.Close() })
 	return client
 }
 
 func (p *process) dial(creds *pki.Credentials) *grpc.ClientConn {
-	conn, err := grpc.NewClient(p.Address.Client, grpc.WithTransportCredentials(credentials.NewTLS(creds.Client(pki.Member))))
+	return p.dialThrough(creds, askIfWithheld)
+}
+
+// askIfWithheld repeats a call whose result was withheld (rule 20), since a starved cluster may hold an election in any test.
+func askIfWithheld(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	for {
+		if err := invoke(ctx, method, req, reply, conn, options...); !isWithheld(err) {
+			return err
+		}
+	}
+}
+
+func isWithheld(err error) bool { return errors.Is(err, livegate.UnknownOutcome(errFirstProposal)) }
+
+func (p *process) dialThrough(creds *pki.Credentials, calls grpc.UnaryClientInterceptor) *grpc.ClientConn {
+	conn, err := grpc.NewClient(p.Address.Client, grpc.WithTransportCredentials(credentials.NewTLS(creds.Client(pki.Member))), grpc.WithUnaryInterceptor(calls))
 	require.NoError(p.c.t, err)
 	p.c.t.Cleanup(func() { _ = conn.Close() })
 	return conn

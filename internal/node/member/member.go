@@ -84,10 +84,14 @@ func Run(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
+	return m.run(ctx)
+}
+
+func (m *member) run(ctx context.Context) error {
 	m.gate = livegate.New(m.node)
-	control, err1 := net.Listen("tcp", c.Address.Control)
-	clients, err2 := net.Listen("tcp", c.Address.Client)
-	peers, err3 := rpc.ListenForRaft(ctx, c.Address.Peer, rpc.RaftTimeout)
+	control, err1 := net.Listen("tcp", m.Address.Control)
+	clients, err2 := net.Listen("tcp", m.Address.Client)
+	peers, err3 := rpc.ListenForRaft(ctx, m.Address.Peer, rpc.RaftTimeout)
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return err
 	}

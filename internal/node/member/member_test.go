@@ -19,6 +19,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/pace"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -201,11 +202,13 @@ func TestAJoinerIsSentASnapshotAndHashesTheSame(t *testing.T) {
 	c := newCluster(t)
 	leader := c.form(1)[0]
 	serve(time.Hour, leader)
-	client, ctx := leader.client(), c.context()
+	client, ctx := leader.client(), t.Context()
 	var load errgroup.Group
 	load.SetLimit(200)
 	for i := range minKeptEntries + 500 {
-		load.Go(func() error { return errOf(client.Put(ctx, fmt.Sprint(i), "v")) })
+		load.Go(func() error {
+			return pace.Poll(ctx, func() (bool, error) { return errOf(client.Put(ctx, fmt.Sprint(i), "v")) == nil, nil })
+		})
 	}
 	require.NoError(t, load.Wait())
 	joiner := leader.join(c.create(fleet.AsEmpty).run())

@@ -223,7 +223,7 @@ func TestATokenThatEndedWithAuthStaysEndedAtAMemberThatCaughtUpBySnapshot(t *tes
 		return errOf(pb.NewKVClient(behind.dial(c.tenant)).Range(old, &pb.RangeRequest{Key: key}))
 	})
 	behind.signal(syscall.SIGSTOP)
-	root, ctx := pb.NewKVClient(members[0].dial(c.user("root"))), c.context()
+	root, ctx := pb.NewKVClient(members[0].dial(c.user("root"))), t.Context()
 	var load errgroup.Group
 	load.SetLimit(200)
 	for range minKeptEntries + 1500 {

@@ -2,10 +2,8 @@ package member
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -116,14 +114,14 @@ func TestNoKindOfWriteIsRefusedWhileALostLeaderMayHaveLoggedIt(t *testing.T) {
 		require.True(t, time.Now().Before(end), "these are refused all the same: %v", slices.Collect(maps.Keys(calls)))
 		led := members[0].await(func(s message.MemberState) bool { return s.Leader != 0 })
 		leader := slices.IndexFunc(members, func(p *process) bool { return p.Identity.Member == led.Leader })
-		conn := members[(leader+1)%len(members)].dial(c.tenant)
+		conn := members[(leader+1)%len(members)].dialThrough(c.tenant, nil)
 		eventually(t, func() error { return errOf(pb.NewKVClient(conn).Put(c.context(), &pb.PutRequest{Key: key})) })
 		members[leader].signal(syscall.SIGSTOP)
 		var callers sync.WaitGroup
 		withheld := make(chan string, len(calls))
 		for method, req := range calls {
 			callers.Go(func() {
-				if err := conn.Invoke(c.context(), method, req, new(emptypb.Empty)); strings.Contains(fmt.Sprint(err), errFirstProposal.Error()) {
+				if err := conn.Invoke(c.context(), method, req, new(emptypb.Empty)); isWithheld(err) {
 					withheld <- method
 				}
 			})

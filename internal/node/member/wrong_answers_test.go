@@ -3,9 +3,11 @@ package member
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"os/signal"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/lease"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/known"
@@ -85,6 +88,44 @@ func TestAWrongCopyThatStartsIntoACompactionAnswersNobody(t *testing.T) {
 		require.False(t, wrong.answersWith("balance", wrongValue), "it answers with a value that nobody wrote")
 		require.True(t, time.Now().Before(deadline), "the alarm is not raised")
 	}
+}
+
+// faulty is set in the environment of a member that runFaulty runs.
+const faulty = "TEST_FAULTY"
+
+// runFaulty stores a value that nobody wrote when it gets SIGUSR2, as a bug in etcd might.
+func runFaulty(ctx context.Context, c Config) error {
+	m, err := open(c)
+	if err != nil {
+		return err
+	}
+	struck, stop := signal.NotifyContext(context.Background(), syscall.SIGUSR2)
+	defer stop()
+	defer context.AfterFunc(struck, func() {
+		<-m.booted
+		m.node.KV().Put([]byte("balance"), []byte(wrongValue), lease.NoLease)
+	})()
+	return m.run(ctx)
+}
+
+func TestACopyThatGoesWrongAsItRunsAnswersNobody(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	members, wrong := c.form(2), c.create(fleet.AsEmpty)
+	cmd := wrong.command()
+	cmd.Env = append(cmd.Env, faulty+"=1")
+	wrong.launch(cmd).state()
+	serve(time.Hour, append(members, members[0].join(wrong))...)
+	c.put(wrong.client(), "balance", rightValue)
+	wrong.signal(syscall.SIGUSR2)
+	var result error
+	for deadline := time.Now().Add(soon); result == nil && !wrong.state().Corrupt; {
+		require.True(t, time.Now().Before(deadline), "the alarm is not raised")
+		if wrong.answersWith("balance", wrongValue) {
+			result = errors.New("it answers with a value that nobody wrote")
+		}
+	}
+	known.Bug{Name: "limit-11", Symptom: "nobody wrote"}.Sometimes(t, result) // a comparison may come first
 }
 
 // Two copies are wrong alike, and the right one is away.

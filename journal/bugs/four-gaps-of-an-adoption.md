@@ -9,6 +9,8 @@
 | An operator's log named the key at which the clusters differ | It printed the whole cause | It points to `adopt status` |
 | `list` said `Healthy` of a copy whose adoption was lost with the ledger | Only the operator that tried to resume it knew | Every operator asks, `list` says `Blocked`, and `explain` gives the command |
 
+A model tester of upgrades also found that a record kept `rebuilt` and `doubted` after its adoption had ended, and operators of ddde32ba stop at those. A rebuild now raises the attempt's number instead, and marks a finished abort as one whose seats may vote. `logins` stays until an aborted copy is deleted, since its clients need them. `TestAnAdoptionThatHasEndedHasOnlyTheFieldsOfTheLastRelease` shows it.
+
 **Cost.** An operator of ddde32ba can't read an encrypted password. One that it stored itself is left as it is. After going back in the middle of an adoption, repeat `adopt start`.
 
 **What remains.** The old cluster's TLS keys can stay in the ledger's files. They open nothing in the fleet. If they were encrypted, an operator of ddde32ba could not answer for a seat, and going back during a cutover would leave the old cluster with no quorum.

@@ -45,7 +45,7 @@ func (a *Adopter) discardCopy(ctx context.Context, r adoption.Record) error {
 	switch state, err := a.stateOf(ctx, r); {
 	case err == nil && state.Copy == nil:
 		return errOpened
-	case err != nil && r.Rebuilt != 0:
+	case err != nil && r.Rebuilt():
 		return fmt.Errorf("the copy is kept until it says that it was not cut over, or `requorum delete` deletes it: %w", err)
 	}
 	return a.DiscardAdoptee(ctx, r.Spec.Name, r.UID)

@@ -66,7 +66,7 @@ func startShop(t *testing.T, r adoption.Record, state api.CopyState) shop {
 	look.Record.Spec.Seed = new(fleet.Backup)
 	bed.Add(look)
 	deps := admin.Deps{Store: bed.Store, Authority: bed.Authority, Backups: bed.Backups, Members: rpc.NewClient(bed.Credentials(pki.Operator, "op0"), pki.Member)}
-	s := shop{&Adopter{Server: &admin.Server{Deps: deps}, Self: "op0", Owner: func(fleet.ClusterName) fleet.OperatorID { return "op0" }}, bed}
+	s := shop{&Adopter{Server: &admin.Server{Deps: deps}}, bed}
 	s.Mount(bed.Mux)
 	if r.Stage != "" {
 		r.UID, r.Spec = look.Record.UID, look.Record.Spec
@@ -98,7 +98,7 @@ func TestACutoverThatTheLedgerLostIsPutBackOnRecord(t *testing.T) {
 	s := startShop(t, adoption.Record{}, api.CopyState{})
 	c := s.cluster("shop")
 	require.True(t, s.mayBeForgotten(c))
-	require.NoError(t, s.remember(t.Context(), c))
+	require.NoError(t, s.remember(t.Context(), c, true))
 	require.True(t, s.cached("shop").Idle(c))
 	c.History++
 	require.False(t, s.cached("shop").Idle(c), "a restore may have brought the note back")
@@ -153,8 +153,7 @@ func TestTheLedgerIsNotGivenThePassword(t *testing.T) {
 
 func TestEveryOperatorKnowsOfACopyWhoseAdoptionWasLost(t *testing.T) {
 	s := startShop(t, adoption.Record{}, api.CopyState{Copy: new(adoption.Copy)})
-	s.Self = "op1"
-	require.NoError(t, s.remember(t.Context(), s.cluster("shop")))
+	require.NoError(t, s.remember(t.Context(), s.cluster("shop"), false))
 	require.True(t, s.Forgotten(s.cluster("shop")))
 }
 

@@ -53,7 +53,7 @@ func (a *Adopter) search(ctx context.Context) {
 			rounds[r.UID]++
 			if n := rounds[r.UID]; n <= eagerRounds || n%eagerRounds == 0 {
 				asking.Go(func() error {
-					if err := a.remember(ctx, r.Cluster); err != nil && n == eagerRounds {
+					if err := a.remember(ctx, r.Cluster, a.Owner(r.Spec.Name) == a.Self); err != nil && n == eagerRounds {
 						slog.Warn("a cluster follows another etcd, and its adoption was lost with the ledger: repeat `requorum adopt start`", "cluster", r.Spec.Name, "why", err)
 					}
 					return nil
@@ -65,7 +65,7 @@ func (a *Adopter) search(ctx context.Context) {
 }
 
 // remember puts a cluster's adoption back on record, if its members say that it had one and it falls to this operator.
-func (a *Adopter) remember(ctx context.Context, c fleet.Cluster) error {
+func (a *Adopter) remember(ctx context.Context, c fleet.Cluster, own bool) error {
 	word, answered := a.wordOf(ctx, c)
 	if !answered {
 		return nil
@@ -78,7 +78,7 @@ func (a *Adopter) remember(ctx context.Context, c fleet.Cluster) error {
 	case !word.Opened && !word.Follows:
 		a.imported.Store(c.UID, true)
 		return nil
-	case a.Owner(c.Spec.Name) != a.Self:
+	case !own:
 		return nil
 	case word.Opened: // so that it is opened again if it is restored to before its cutover
 		_, err := a.update(ctx, c.Spec.Name, fleet.Event{}, func(r *adoption.Record) error {

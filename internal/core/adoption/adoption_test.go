@@ -1,6 +1,7 @@
 package adoption
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -134,5 +135,29 @@ func TestASeatThatTheLastReleaseNamedIsStillASeat(t *testing.T) {
 	r := Record{UID: "copy", Seats: []Seat{{URL: "port"}}}
 	for name, seats := range map[string]int{"requorum-seat-0": 1, "requorum-seat-0-copy": 1, "requorum-seat-0-other": 0} {
 		require.Len(t, r.Split([]Member{{Name: name, Peers: []string{"port"}}}).Seats, seats, name)
+	}
+}
+
+func TestAnAdoptionThatHasEndedHasOnlyTheFieldsOfTheLastRelease(t *testing.T) {
+	for _, stage := range []Stage{Following, Aborting} {
+		r := Record{Stage: stage, Source: Source{Logins: []string{"pem"}}}
+		r.Claim("op0")
+		before := r
+		requirePlain := func() {
+			stored, err := json.Marshal(r)
+			require.NoError(t, err)
+			require.NotRegexp(t, `"(logins|rebuilt|doubted)"`, string(stored))
+			require.True(t, r.Rebuilt())
+			require.False(t, r.HeldBy(before))
+		}
+		r.Doubt(100)
+		r.Resolve(stage == Following)
+		r.Finish(0)
+		r.Forget()
+		requirePlain()
+		r.Doubt(200)
+		requirePlain()
+		require.Equal(t, stage == Following, r.Idle(fleet.Cluster{}), "an abort is taken up again if its copy is there")
+		require.True(t, r.Idle(fleet.Cluster{UID: "another"}))
 	}
 }

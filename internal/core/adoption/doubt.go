@@ -10,7 +10,7 @@ import (
 // A rebuilt ledger may lack an adoption's last writes, or have one that was never committed. Its record then says
 // nothing of the cutover, and only the two clusters can.
 
-// Doubt marks a record that a rebuild has left, at a version of the ledger that was never used before. It ends every
+// Doubt marks a record that a rebuild has left, at a version of the ledger that is above all earlier ones. It ends every
 // attempt, and calls off a cutover, which a lost order may have aborted.
 func (r *Record) Doubt(at fleet.Revision) {
 	if r.Stage == Opening || r.Cutover {
@@ -19,9 +19,15 @@ func (r *Record) Doubt(at fleet.Revision) {
 	if r.Stage == Opening {
 		r.Stage, r.Revision = Following, 0
 	}
-	// An earlier rebuild may have lost an abort and gone on, so even a finished one is taken up again if its copy is still there.
-	r.Rebuilt, r.Cutover, r.Voting, r.Doubted = at, false, false, r.Stage != Adopted
+	r.Attempt, r.Cutover, r.Voting, r.Doubted = afterRebuild+Attempt(at), false, r.Stage == Aborted, r.Stage.Seated()
 }
+
+// Rebuilt reports whether the record has been through a rebuild.
+func (r Record) Rebuilt() bool { return r.Attempt >= afterRebuild }
+
+// abortInDoubt holds for a finished abort that a rebuild has found. An earlier rebuild may have lost it and gone on,
+// so it is taken up again if its copy is still there.
+func (r Record) abortInDoubt() bool { return r.Stage == Aborted && r.Voting }
 
 // Resolve ends the doubt. Either the copy has opened, or no earlier attempt can open it any more.
 func (r *Record) Resolve(opened bool) {

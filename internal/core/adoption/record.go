@@ -59,7 +59,10 @@ type Keys struct {
 
 // Attempt counts the times that an operator has taken up an adoption. One keeps nothing but the record
 // from the one before it, so a crash at any step is handled in one way.
-type Attempt int
+type Attempt int64
+
+// Attempts after a rebuild of the ledger are numbered from above afterRebuild.
+const afterRebuild Attempt = 1 << 32
 
 // Record is an adoption in the ledger. Every write to it is a compare-and-swap.
 type Record struct {
@@ -90,10 +93,9 @@ type Record struct {
 	Stranded bool `json:"stranded,omitzero"`
 	// Made is set once the copy has a record of its own.
 	Made bool `json:"made,omitzero"`
-	// Rebuilt names the last rebuild of the ledger that the record went through. Doubted is set from then until
-	// it is known whether the cutover was made.
-	Rebuilt fleet.Revision `json:"rebuilt,omitzero"`
-	Doubted bool           `json:"doubted,omitzero"`
+	// Doubted is set from a rebuild of the ledger until it is known whether the cutover was made. Operators of release
+	// ddde32ba stop at it, so an adoption that has ended never has it.
+	Doubted bool `json:"doubted,omitzero"`
 
 	// Revision is the old cluster's last.
 	Revision fleet.Revision `json:"revision,omitzero"`
@@ -106,14 +108,14 @@ type Record struct {
 // Claim begins an attempt. No earlier one can decide anything after it.
 func (r *Record) Claim(by fleet.OperatorID) {
 	r.Attempt, r.Owner = r.Attempt+1, by
-	if r.Doubted && r.Stage == Aborted {
-		r.Stage = Aborting
+	if r.abortInDoubt() {
+		r.Stage, r.Voting, r.Doubted = Aborting, false, true
 	}
 }
 
 // HeldBy reports whether an attempt, which began with that record, is still the latest.
 func (r Record) HeldBy(claimed Record) bool {
-	return r.UID == claimed.UID && r.Rebuilt == claimed.Rebuilt && r.Attempt == claimed.Attempt
+	return r.UID == claimed.UID && r.Attempt == claimed.Attempt
 }
 
 // Reserve puts the attempt's next seat on record. Earlier seats stay there, since the request for one
@@ -206,7 +208,7 @@ func (r *Record) Forget() { r.Source, r.Owner = Source{Endpoints: r.Source.Endpo
 
 // Idle reports whether an operator has nothing to do. c is the record of the cluster of that name, or zero.
 func (r Record) Idle(c fleet.Cluster) bool {
-	return (r.Stage == Adopted || r.Stage == Aborted) && r.Owner == "" && !r.MayBeShut(c) && (!r.Doubted || !r.Has(c))
+	return (r.Stage == Adopted || r.Stage == Aborted) && r.Owner == "" && !r.MayBeShut(c) && (!r.abortInDoubt() || !r.Has(c))
 }
 
 // Has reports whether a cluster is the adoption's, and is not being deleted.

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/node/pace"
 )
 
 // Each write logs enough to ask for a commit, and stores next to nothing.
@@ -36,7 +38,10 @@ func TestEarlyCommitsAndProgressRequestsDoNotDeadlock(t *testing.T) {
 	for w := range 8 {
 		writers.Go(func() (err error) {
 			for i := 0; i < 250 && err == nil; i++ {
-				_, err = client.Txn(c.context()).Then(clientv3.OpPut(fmt.Sprint(w), "")).Else(ballast).Commit()
+				ctx := c.context()
+				err = pace.Poll(ctx, func() (bool, error) { // a starved member may time one out, but a deadlock lasts
+					return errOf(client.Txn(ctx).Then(clientv3.OpPut(fmt.Sprint(w), "")).Else(ballast).Commit()) == nil, nil
+				})
 			}
 			return err
 		})

@@ -4,7 +4,8 @@
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| A lone voter "never became ready" | Readiness goes by the disk's latency at the last look. An agent looks all the time, and the test had looked once, during a slow start | The test looks while it waits |
-| A test ran out of time while it made 11,500 writes to force a snapshot | All shared one deadline of two minutes | They have the test's own |
+| A member "never became ready" | Readiness goes by the latest syncs as of the last look. One sync was slow at the start, and the test has no agent to look again, nor a client to cause another | The test does both while it waits |
+| The filling of a joiner timed out | Its source could commit nothing for some seconds | It is ordered again, as the operator does |
+| A test ran out of time while it made 11,500 writes to force a snapshot, or filled a disk | All shared one deadline of two minutes | They have the test's own |
 | A write timed out in the test of a deadlock | Eight clients that ask for progress had the cores | It is tried again, since a deadlock would last |
 | A test of an exact refusal can be told that the outcome is unknown. This one was found by reading | An election came between | The tests' clients repeat a call with that one error |

@@ -260,7 +260,7 @@ func (w *world) rebuildLedger() {
 	}
 	w.serial++
 	if w.weak != noDoubt {
-		w.record.Doubt(fleet.Revision(w.serial))
+		w.record.Doubt(fleet.Revision(w.serial) * fleet.RevisionsPerRebuild)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -299,8 +300,17 @@ func serve(lease time.Duration, members ...*process) {
 		// A member that is slow, or is taking a snapshot, says so without waiting.
 		for began := time.Now(); !p.ready(soon - time.Since(began)); time.Sleep(10 * time.Millisecond) {
 			require.Less(p.c.t, time.Since(began), soon, "it never became ready")
-			_, _ = p.look(0) // as its agent does: it goes by its disk's latency at the last look
+			p.syncAgainIfSlow()
 		}
+	}
+}
+
+// syncAgainIfSlow stands in for an agent and a client. Readiness goes by the latest syncs as of the last look, and an idle member makes none.
+func (p *process) syncAgainIfSlow() {
+	if s, err := p.look(0); err == nil && s.Latency >= message.SickAfter {
+		conn := p.dial(p.c.tenant)
+		defer conn.Close()
+		_, _ = pb.NewKVClient(conn).Range(p.c.context(), &pb.RangeRequest{Key: key}) // an entry follows, whatever the answer
 	}
 }
 

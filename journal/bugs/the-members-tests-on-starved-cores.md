@@ -8,4 +8,6 @@
 | The filling of a joiner timed out | Its source could commit nothing for some seconds | It is ordered again, as the operator does |
 | A test ran out of time while it made 11,500 writes to force a snapshot, or filled a disk | All shared one deadline of two minutes | They have the test's own |
 | A write timed out in the test of a deadlock | Eight clients that ask for progress had the cores | It is tried again, since a deadlock would last |
+| A log file that should be held was gone | The burst took over the two minutes for which a log with no archive is held | The member is first told that nothing is archived |
+| The push of a lease failed | Its TLS handshake timed out | It is pushed again, as the agent does |
 | A test of an exact refusal can be told that the outcome is unknown. This one was found by reading | An election came between | The tests' clients repeat a call with that one error |

@@ -276,12 +276,14 @@ func (p *process) join(joiner *process) *process {
 }
 
 func (p *process) grant(d time.Duration) {
-	lease := api.Lease{Identity: p.Identity, Until: api.Now().Add(d), Duration: d}
-	_, err := api.PushLease.Call(p.c.context(), p.c.agent, p.Address.Control, lease)
-	if err == nil && !p.c.noBound {
-		_, err = api.PushLeaseBound.Call(p.c.context(), p.c.agent, p.Address.Control, api.LeaseBound{Identity: p.Identity, Longest: 9e9 * time.Second})
-	}
-	require.NoError(p.c.t, err)
+	eventually(p.c.t, func() error {
+		lease := api.Lease{Identity: p.Identity, Until: api.Now().Add(d), Duration: d}
+		_, err := api.PushLease.Call(p.c.context(), p.c.agent, p.Address.Control, lease)
+		if err == nil && !p.c.noBound {
+			_, err = api.PushLeaseBound.Call(p.c.context(), p.c.agent, p.Address.Control, api.LeaseBound{Identity: p.Identity, Longest: 9e9 * time.Second})
+		}
+		return err
+	})
 }
 
 func (p *process) ready(wait time.Duration) bool {

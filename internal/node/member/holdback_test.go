@@ -66,6 +66,10 @@ func (p *process) spareLogFiles() int {
 // burst returns once a boot would need none of the spare files.
 func (p *process) burst() {
 	serve(time.Hour, p)
+	// With no word of an archive it would hold its log only for holdFor, which a burst on starved cores outlasts.
+	eventually(p.c.t, func() error {
+		return errOf(api.NoteArchived.Call(p.c.context(), p.c.agent, p.Address.Control, api.ArchivedRequest{Identity: p.Identity}))
+	})
 	client := p.client()
 	for range (int(KeptLogFiles(0))*walfile.SegmentBytes + maxReplayBytes) >> 20 {
 		p.c.put(client, "k", strings.Repeat("v", 1<<20))

@@ -69,7 +69,8 @@ func (a *Adopter) remember(ctx context.Context, c fleet.Cluster, own bool) error
 	word, answered := a.wordOf(ctx, c)
 	if !answered {
 		return nil
-	} else if word.Follows {
+	}
+	if word.Follows {
 		a.following.Store(c.UID, true)
 	} else {
 		a.following.Delete(c.UID)

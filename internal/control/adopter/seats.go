@@ -90,10 +90,12 @@ func (s *seats) openPort() (string, error) {
 		_ = json.NewEncoder(w).Encode(version.Versions{Server: s.version, Cluster: version.Cluster(s.version) + ".0"}) // it asks again
 	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if seat := p.seat.Load(); s.dismissal.concerns(r) {
+		if s.dismissal.concerns(r) {
 			w.Header().Set("X-Server-Version", version.Version) // or the caller reads no further
 			w.WriteHeader(http.StatusGone)
-		} else if seat == nil {
+			return
+		}
+		if seat := p.seat.Load(); seat == nil {
 			http.NotFound(w, r)
 		} else if r.URL.Path == rafthttp.RaftSnapshotPrefix {
 			seat.skipSnapshot(w, r)

@@ -40,13 +40,17 @@ func awaitRoom(t testing.TB) {
 	}
 }
 
+func newHost() string {
+	return fmt.Sprintf("127.%d.%d.%d", 200+rand.N(50), rand.N(256), 1+rand.N(254))
+}
+
 func newBed(t testing.TB, replicas int) *bed {
 	awaitRoom(t)
 	root := t.TempDir()
 	authority, err := pki.CreateAuthority(filepath.Join(root, "authority"))
 	require.NoError(t, err)
 	b := &bed{t: t, authority: authority, stores: make([]*Store, replicas)}
-	b.host = fmt.Sprintf("127.%d.%d.%d", 200+rand.N(50), rand.N(256), 1+rand.N(254))
+	b.host = newHost()
 	operators := map[fleet.OperatorID]string{}
 	for i := range replicas {
 		name := fmt.Sprintf("op%d", i)

@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -74,6 +76,9 @@ func (r *replica) become(member fleet.MemberID, begins fleet.Generation) error {
 	})
 }
 
+// errTooFar keeps a lone voter from needing a second whose answers come after its quorum has lapsed.
+var errTooFar = errors.New("its leader is further away than an election may take")
+
 // seekPromotion asks to vote once this replica has applied, and durably holds, a commit index that
 // it has just read from the leader. etcd by itself would promote a learner that lacks a tenth.
 func (r *replica) seekPromotion(ctx context.Context, server *etcdserver.EtcdServer, log *walfile.Follower) error {
@@ -83,8 +88,11 @@ func (r *replica) seekPromotion(ctx context.Context, server *etcdserver.EtcdServ
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
+	asked := time.Now()
 	if err := server.LinearizableReadNotify(ctx); err != nil {
 		return err
+	} else if time.Since(asked) > electionTicks*heartbeat {
+		return errTooFar
 	}
 	applied := fleet.Index(server.AppliedIndex())
 	if durable, err := log.Sync(); err != nil || durable.Last.Index < applied {

@@ -51,6 +51,7 @@ type replica struct {
 	state       atomic.Pointer[state]
 	done        <-chan struct{}
 	close       func()
+	beforeEtcd  func()
 	// confirm runs beside etcd, and calls open once the replica may answer.
 	confirm func(ctx context.Context, server *etcdserver.EtcdServer, open func())
 	// open is the run of etcd that may, since it is known to be no old copy. started is the one that may keep the platform's rows.
@@ -115,7 +116,7 @@ func newReplica(cfg Config) (*replica, error) {
 		dir: directory(cfg.Dir), self: self, peers: p, bind: cfg.Bind, quota: cmp.Or(cfg.quota, quotaBytes), credentials: cfg.Credentials, cache: newCache(),
 		client: rpc.NewClient(cfg.Credentials, pki.Operator), answers: answers{last: map[fleet.OperatorID]answer{}},
 	}
-	r.cache.ports = cfg.Credentials
+	r.cache.ports, r.beforeEtcd = cfg.Credentials, cfg.beforeEtcd
 	r.state.Store(&state{why: "is starting"})
 	return r, os.MkdirAll(cfg.Dir, 0o700)
 }
@@ -317,6 +318,9 @@ func (r *replica) run(ctx context.Context) error {
 	m := r.notes.get()
 	if r.barred(m) != "" {
 		return nil
+	}
+	if r.beforeEtcd != nil {
+		r.beforeEtcd()
 	}
 	db := &sums.Guard{Fail: giveUp}
 	server, err := r.startEtcd(r.dir.data(), db)

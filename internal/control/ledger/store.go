@@ -63,6 +63,8 @@ type Config struct {
 	dropAfter, history time.Duration
 	// conditional, if set, replaces the verdict of Backups.
 	conditional func() (bool, error)
+	// beforeEtcd, if set, lets a test delay each start of etcd.
+	beforeEtcd func()
 }
 
 // Version changes with every write of a record. Zero is a record that does not exist.
@@ -147,7 +149,10 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 }
 
 // Close stops the replica and waits for it.
-func (s *Store) Close() { s.replica.close() }
+func (s *Store) Close() {
+	s.replica.close()
+	s.own.Close()
+}
 
 // Get reads a record linearizably. It refuses with fleet.NotFound if there is none.
 func (s *Store) Get(ctx context.Context, name fleet.ClusterName) (Record, error) {

@@ -45,7 +45,8 @@ func (s *Store) keepWatch(ctx context.Context) {
 	for led := time.Now(); len(r.peers) > 1 && beat.Next(ctx, stepEvery); {
 		server := r.state.Load().server
 		leaderless := server == nil || server.Leader() == 0
-		if !leaderless || r.barred(r.notes.get()) != "" {
+		// One that begins a generation is its only voter, so to take it over would only make it start again.
+		if m := r.notes.get(); !leaderless || r.barred(m) != "" || m.Begins != 0 {
 			led, leaderless = time.Now(), false
 			r.obstacle.Store(nil)
 		}
@@ -93,14 +94,15 @@ func (s *Store) noteStoreActivity(ctx context.Context) {
 	}
 }
 
-// mayElect reports whether the replica hears most voters, or has yet to start.
+// mayElect reports whether the replica hears most voters, or has yet to start. One that replays its log passes through the
+// voters of earlier generations, which don't count.
 func (r *replica) mayElect(server *etcdserver.EtcdServer) bool {
 	if server == nil {
 		return true
 	}
-	voters, heard, answers := 0, 0, r.answers.all()
+	voters, heard, answers, generation := 0, 0, r.answers.all(), fleet.MemberID(server.MemberID()).Generation()
 	for name := range r.peers {
-		if seat, a := r.seatOf(server, name), answers[name]; seat.ID != 0 && !seat.Learner {
+		if seat, a := r.seatOf(server, name), answers[name]; seat.ID.Generation() == generation && !seat.Learner {
 			voters++
 			if name == r.self || a.Witness && a.Member == seat.ID && time.Since(a.at) < 2*exchangeEvery {
 				heard++
@@ -110,8 +112,8 @@ func (r *replica) mayElect(server *etcdserver.EtcdServer) bool {
 	return voters == 0 || heard >= fleet.Majority(voters)
 }
 
-// takeOver seals nothing until it has seen that it can finish. leading is set if the quorum that the holders hear of is
-// this replica's own. tried is the epoch of its last try.
+// takeOver seals nothing until it has seen that it can finish. leading is set if this replica leads a quorum.
+// tried is the epoch of its last try.
 func (s *Store) takeOver(ctx context.Context, leading bool, tried *fleet.Epoch) error {
 	r, c, began := s.replica, &claimant{Store: s}, time.Now()
 	member, newest := r.notes.get().Member, r.newestGeneration()
@@ -120,11 +122,12 @@ func (s *Store) takeOver(ctx context.Context, leading bool, tried *fleet.Epoch) 
 		return err
 	}
 	ownEpoch := max(own.Floor.Epoch(), *tried)
+	beats := leading && r.open.Load() != nil
 	err = c.survey(ctx, func(reply api.Claimed) time.Duration {
 		switch {
 		case reply.Sealed > ownEpoch:
 			return quietAfterRival
-		case leading:
+		case beats && fleet.Generation(reply.Floor.Epoch()) <= member.Generation(): // the quorum that it hears of is this one
 			return 0
 		}
 		return quietAfter

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -18,7 +19,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
 	"requorum/internal/core/scheduling"
-	"requorum/internal/lab/known"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/holder"
 	"requorum/internal/wire/api"
@@ -32,6 +32,8 @@ type site struct {
 	away    []atomic.Bool
 	holders []atomic.Pointer[holder.Holder]
 	store   string
+	// hearQuorum has the holders say that they have just heard from one.
+	hearQuorum atomic.Bool
 }
 
 func newSite(t *testing.T, operators, zones int) *site {
@@ -50,7 +52,13 @@ func newSite(t *testing.T, operators, zones int) *site {
 			}
 			h, mux := s.holders[i].Load(), http.NewServeMux()
 			api.HoldLedger.Handle(mux, h.Hold)
-			api.ClaimLedger.Handle(mux, h.Claim)
+			api.ClaimLedger.Handle(mux, func(ctx context.Context, req api.ClaimRequest) (api.Claimed, error) {
+				reply, err := h.Claim(ctx, req)
+				if s.hearQuorum.Load() {
+					reply.Quiet = 0
+				}
+				return reply, err
+			})
 			api.RaiseLedgerFloor.Handle(mux, h.Raise)
 			mux.ServeHTTP(w, r)
 		}))
@@ -274,8 +282,38 @@ func TestARescueOfTheDisksThatATakeoverLeftBehindLosesNothing(t *testing.T) {
 	require.NoError(t, err)
 	s.start(1, 2)
 	require.Eventually(t, func() bool { return s.stores[2].replica.notes.get().Member.Generation() > rescued.Generation }, patience, 10*time.Millisecond)
-	known.Bug{Name: "a rescued replica rejoins slowly", Symptom: "its replica has yet to hear from a quorum"}.Sometimes(t, s.stores[2].Sync(t.Context()))
 	s.has(2, a)
+}
+
+func TestARescuedReplicaTakesNothingFromALedgerThatWorks(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	s.stop(1, 2)
+	s.has(0)
+	a := s.put(0, "a")
+	s.stop(0)
+	s.hearQuorum.Store(true)
+	_, err := Rescue(s.dirs(2, 1), "")
+	require.NoError(t, err)
+	s.start(2)
+	tried := fleet.Epoch(math.MaxUint32) // so that no seal is a rival's, as once the working ledger has reached its own holder
+	require.ErrorContains(t, s.stores[2].takeOver(t.Context(), true, &tried), "hear from a ledger that runs")
+	s.hearQuorum.Store(false)
+	s.has(2, a)
+}
+
+func TestASurvivorThatIsSlowToStartDoesNotTakeOverFromItself(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	r := s.stores[0].replica
+	s.stop(0, 1, 2)
+	s.configs[0].beforeEtcd = func() {
+		if m, _ := r.dir.read(); m.Begins != 0 {
+			pause(t.Context(), electWithin+quietAfterRival)
+		}
+	}
+	s.start(0)
+	s.has(0)
 }
 
 func TestARescuesSealDoesNotStopTheTakeoverThatOutbidsIt(t *testing.T) {

@@ -8,14 +8,15 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 )
 
-// RedirectPeers has a server dial each peer wherever a function says that its address now leads. Call it before Start.
-func RedirectPeers(s *etcdserver.EtcdServer, follow func(address string) string) {
-	t := stockTransport(s)
-	for _, rt := range []http.RoundTripper{*field[http.RoundTripper](t, "streamRt"), *field[http.RoundTripper](t, "pipelineRt"), *PeerCalls(s)} {
-		transport := rt.(*http.Transport)
-		dial := transport.DialContext
-		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+// RedirectPeers is DialPeersWith, and has a server dial each peer wherever a function says that its address now leads.
+func RedirectPeers(s *etcdserver.EtcdServer, messages, snapshots Dialler, follow func(address string) string) {
+	redirect := func(dial Dialler) Dialler {
+		return func(ctx context.Context, network, address string) (net.Conn, error) {
 			return dial(ctx, network, follow(address))
 		}
 	}
+	(*PeerCalls(s)).(*http.Transport).DialContext = redirect(messages)
+	// A peer whose port is up before its etcd refuses each stream ten times a second, which would take a handshake each time.
+	(*field[http.RoundTripper](stockTransport(s), "streamRt")).(*http.Transport).MaxIdleConnsPerHost = http.DefaultMaxIdleConnsPerHost
+	DialPeersWith(s, redirect(messages), redirect(snapshots))
 }

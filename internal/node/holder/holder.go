@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -28,6 +29,7 @@ type Holder struct {
 	// It has written every entry after first up to last, in the floor's epoch. Each operator sends them all.
 	first, last fleet.Index
 	heard       time.Time
+	closed      bool
 }
 
 // Open reads a holder's file. With none, or one that is damaged or another owner's, the holder is blank.
@@ -43,6 +45,13 @@ func Open(path string, of fleet.ID, owner string) (*Holder, error) {
 	}
 	h.id = h.kept.ID
 	return h, err
+}
+
+// Close keeps a call that outlives the holder from writing to a file that another may have opened.
+func (h *Holder) Close() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.closed = true
 }
 
 // ID is its Kept.ID, which never changes.
@@ -99,6 +108,9 @@ func (h *Holder) Claim(_ context.Context, req api.ClaimRequest) (reply api.Claim
 }
 
 func (h *Holder) save(next place.Kept, batches []place.Batch) error {
+	if h.closed {
+		return fs.ErrClosed
+	}
 	if next.Floor.Epoch() != h.kept.Floor.Epoch() {
 		h.first, h.last = 0, 0
 	}

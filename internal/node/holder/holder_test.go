@@ -100,3 +100,13 @@ func TestAHolderSaysThatItRestartedUntilItIsAdmittedAgain(t *testing.T) {
 	offer(t, h, 0, 6, restarted, 1)
 	require.Empty(t, claim(t, h, api.ClaimRequest{}).Restarted)
 }
+
+func TestAClosedHolderWritesNothing(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "held")
+	h, err := Open(path, "f", "m")
+	require.NoError(t, err)
+	h.Close()
+	_, err = h.Claim(t.Context(), api.ClaimRequest{Seal: 1})
+	require.Error(t, err)
+	require.NoFileExists(t, path)
+}

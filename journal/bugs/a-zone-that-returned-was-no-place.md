@@ -6,10 +6,8 @@
 
 **Not chosen.** The tester proposed to add the zone while every operator answers. That is unsafe: an old copy of the ledger would read b and the store, and pass without what a and c had decided.
 
-**Fix.** A zone with an operator is not dropped while every operator answers. Dropping serves a later takeover, which takes the loss of two operators, and the first of those still drops it.
+**The attempt.** A zone with an operator was not dropped while every operator answered. That [blocked a takeover](a-dead-zone-with-a-live-operator-blocks-a-takeover.md), and was undone.
 
-**Cost.** With that zone's machines off, two operators that die at once leave a takeover which needs every other place.
+**Why it stays.** Zones may die in turn, so once a has been silent, b and the store must be able to go on without a and c, also after a restart. If a and c could decide without b and the store, only the operators' disks would link the two. With those put back, b and the store would confirm a ledger that lacks the decision. Meanwhile the ledger answers if every operator does, and only decisions wait.
 
-**What remains.** A zone that died with its operator is dropped, and the same order of faults then waits.
-
-**Test.** `TestAZoneStaysAPlaceWhileEveryOperatorAnswers`.
+**Test.** `TestADroppedZoneHelpsOnItsReturn` is an expected failure.

@@ -145,6 +145,8 @@ func (c *claimant) round(ctx context.Context, ask question) error {
 func explain(obstacle place.Obstacle) error {
 	if obstacle.NoHeir {
 		return errNoHeir
+	} else if len(obstacle.Unread) == 1 {
+		return fmt.Errorf("it needs %s, which is out of its reach or hears from a ledger that runs", obstacle.Unread[0])
 	}
 	return fmt.Errorf("it needs all but one of these places, which are out of its reach or hear from a ledger that runs: %s", joinNames(obstacle.Unread))
 }

@@ -55,13 +55,14 @@ type view struct {
 	starts []byte
 	places places
 	heirs  place.Heirs
+	anchor place.Anchor
 	// replies were heard before the read. The store's is what it had when this run began.
 	replies place.Replies
 }
 
 // View is the part that package place judges.
 func (v view) View() place.View {
-	return place.View{History: v.history, Places: v.places.Record, Heirs: v.heirs}
+	return place.View{History: v.history, Places: v.places.Record, Heirs: v.heirs, Anchor: v.anchor}
 }
 
 // keepConfirmed runs beside etcd. It calls open once the replica may answer.
@@ -233,7 +234,7 @@ func (c *confirmation) read(ctx context.Context) (view, error) { return c.readVi
 // readView needs no quorum if local is set. The last start is stored without its revision, which is that of the write.
 func (c *confirmation) readView(ctx context.Context, local bool) (v view, _ error) {
 	txn := new(pb.TxnRequest)
-	for _, key := range []string{startsKey, placesKey, holdersKey, heirsKey} {
+	for _, key := range []string{startsKey, placesKey, holdersKey, heirsKey, anchorKey} {
 		txn.Success = append(txn.Success, rangeOp(&pb.RangeRequest{Key: []byte(key), Serializable: local}))
 	}
 	var reply *pb.TxnResponse
@@ -260,6 +261,10 @@ func (c *confirmation) readView(ctx context.Context, local bool) (v view, _ erro
 		return v, err
 	}
 	v.heirs, v.heirs.Since = heirs, int64(since)
+	if v.anchor, since, err = firstOf[place.Anchor](c.store, reply.Responses[4].GetResponseRange().Kvs); err != nil {
+		return v, err
+	}
+	v.anchor.Since = int64(since)
 	v.places, err = c.store.placesOf(reply.Responses[1].GetResponseRange().Kvs, reply.Responses[2].GetResponseRange().Kvs)
 	return v, err
 }

@@ -43,7 +43,7 @@ func (c *confirmation) nextHeirs(v view) (next place.Heirs, changed bool) {
 		works, fault := c.store.conditional()
 		// The store begins blank, and is admitted on the others' word.
 		next.Store = next.Store || works && complete && !c.store.held.thin.Load()
-		if fault != nil {
+		if fault != nil && !v.View().KeepsTo(place.InWrites) { // the heirs may be needed to end that duty
 			next = v.heirs.WithoutStore(ids, held)
 		}
 	}

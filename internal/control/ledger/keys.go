@@ -34,4 +34,5 @@ var fates = map[string]fate{
 	placesKey:  dropped, // so that the ledger waits for no place that is gone
 	holdersKey: dropped,
 	heirsKey:   dropped,
+	anchorKey:  dropped,
 }

@@ -45,10 +45,13 @@ type note struct {
 	History fleet.LedgerHistory `json:"history"`
 	Places  places              `json:"places"`
 	Heirs   place.Heirs         `json:"heirs"`
+	Anchor  place.Anchor        `json:"anchor,omitzero"`
 	Last    fleet.Position      `json:"last"`
 }
 
-func (n note) view() view { return view{history: n.History, places: n.Places, heirs: n.Heirs} }
+func (n note) view() view {
+	return view{history: n.History, places: n.Places, heirs: n.Heirs, anchor: n.Anchor}
+}
 
 func (p packer) readNote(packed []byte) (n note, sound bool) {
 	err := json.NewDecoder(p.unpack(packed)).Decode(&n)
@@ -88,7 +91,7 @@ func (c *confirmation) offer(ctx context.Context) (*offer, error) {
 	if o.last, err = lastApplied(ctx, c.server); err != nil {
 		return nil, err
 	}
-	text, err := json.Marshal(note{o.history, o.places, o.heirs, o.last})
+	text, err := json.Marshal(note{o.history, o.places, o.heirs, o.anchor, o.last})
 	if err != nil {
 		return nil, err
 	}

@@ -154,7 +154,18 @@ func (c *confirmation) choose(ctx context.Context) (int, error) {
 	if err := c.change(ctx, site, all.Agents); err != nil {
 		return len(machines), err
 	}
-	return len(machines), c.change(ctx, site, all.Agents) // which ends the one that has just begun
+	if err := c.change(ctx, site, all.Agents); err != nil { // which ends the one that has just begun
+		return len(machines), err
+	}
+	return len(machines), c.settleAnchor(ctx, site)
+}
+
+// gone picks the holders that have been silent for some time, and the store if it is silent at all.
+func (all contacts) gone(after time.Duration) func(place.Holder) bool {
+	return func(holder place.Holder) bool {
+		silent := all[holder].silent
+		return !silent.IsZero() && (holder == place.TheStore || time.Since(silent) > after)
+	}
 }
 
 // change writes the next record, if there is one. It first waits for a change that is under way to be held.
@@ -169,11 +180,7 @@ func (c *confirmation) change(ctx context.Context, site place.Site, agents map[f
 	if err != nil {
 		return err
 	}
-	heard := c.holders.all()
-	wanted := site.Wanted(v.places.Now, v.history, answering).Without(site.Gone(func(holder place.Holder) bool {
-		silent := heard[holder].silent
-		return !silent.IsZero() && (holder == place.TheStore || time.Since(silent) > c.store.dropAfter)
-	}))
+	wanted := site.Wanted(v.places.Now, v.history, answering).Without(c.holders.all().gone(c.store.dropAfter))
 	record, changed := v.places.Changed(wanted, v.history, answering)
 	if !changed {
 		record = v.places.Record

@@ -47,21 +47,6 @@ func (s Set) Without(gone func(Holder) bool) Set {
 	return left
 }
 
-// Gone picks the silent holders, but none in an operator's zone while every operator answers. To drop a zone helps a takeover,
-// which is then not near. And it has a price: the zone can't be added again while two of the other places are away.
-func (s Site) Gone(silent func(Holder) bool) func(Holder) bool {
-	attended := map[fleet.Zone]bool{}
-	for id, zone := range s.Operators {
-		if silent(Holder{Operator: id}) {
-			return silent
-		}
-		attended[fleet.Zone(zone)] = true
-	}
-	return func(holder Holder) bool {
-		return silent(holder) && !slices.ContainsFunc(s.Machines, func(m scheduling.Machine) bool { return m.ID == holder.Machine && attended[m.Zone] })
-	}
-}
-
 // choose passes over drained machines, which may soon be gone, unless their zone or the site would then have too few.
 func (s Site) choose(now Set, fit func(Holder) bool) Set {
 	zones, staying := s.zones(now), map[fleet.Zone][]scheduling.Machine{}

@@ -33,11 +33,8 @@ func (v View) Foresee(lives func(Holder) bool, quorum bool) Outlook {
 		o.Fragile = o.Answers && len(o.Lacks) == 0 && len(v.Unread(restarted))+len(v.Away(restarted)) > 0
 		return o
 	}
-	unread := func(r Replies) []Name {
-		return v.Places.CouldHold(func(holder Holder) bool { return r[holder].Blank() || !v.canSeal(holder) })
-	}
-	if lacks := unread(replies); len(lacks) > 0 {
+	if lacks := v.unsealed(replies); len(lacks) > 0 {
 		return Outlook{Lacks: lacks}
 	}
-	return Outlook{Answers: true, TakesOver: true, Fragile: len(v.lacking(restarted, unread)) > 0}
+	return Outlook{Answers: true, TakesOver: true, Fragile: len(v.unsealed(restarted)) > 0}
 }

@@ -50,12 +50,21 @@ func (v View) Trusted(replies Replies) Floors {
 
 // Held returns the revision through which decisions may take effect.
 func (v View) Held(replies Replies) int64 {
-	return v.least(replies, func(r Replies) int64 { return v.Places.Held(v.History, r.Floors()) })
+	held := func(r Replies) int64 { return v.Places.Held(v.History, r.Floors()) }
+	revision := v.least(replies, held)
+	if v.KeepsTo(InTakeovers) {
+		revision = max(revision, min(v.inStore(replies), v.least(v.excused(replies, InTakeovers), held)))
+	}
+	return v.dutiful(replies, revision)
 }
 
 // Away returns the places that a decision would wait for, given the replies of the holders that still answer.
 func (v View) Away(answering Replies) []Name {
-	return v.lacking(answering, func(r Replies) []Name { return v.Places.Away(v.History, r.Floors()) })
+	names := v.lacking(v.excused(answering, InTakeovers), func(r Replies) []Name { return v.Places.Away(v.History, r.Floors()) })
+	if len(names) == 0 && v.dutiful(answering, math.MaxInt64) == 0 {
+		return []Name{Store}
+	}
+	return names
 }
 
 // Unread returns the places that a ledger which has started still waits for. Only an operator's disk is doubted here, since

@@ -58,6 +58,7 @@ type View struct {
 	History fleet.LedgerHistory
 	Places  Record
 	Heirs   Heirs
+	Anchor  Anchor
 }
 
 // withoutStrangers leaves out each operator whose disk is not the one that the ledger names.
@@ -104,6 +105,7 @@ func (v View) withHeirs(replies Replies, held int64) int64 {
 func (v View) Stands(replies Replies, held int64) bool {
 	unsealed := maps.Clone(replies)
 	maps.DeleteFunc(unsealed, func(_ Holder, k Kept) bool { return k.Sealed > v.History.Epoch() })
+	unsealed = v.excused(unsealed, InTakeovers)
 	return len(v.Places.Now) == 0 || !slices.ContainsFunc(v.doubts(unsealed), func(r Replies) bool {
 		return v.withHeirs(r, held) == 0 && !v.Places.both(having(v.History, r.Floors(), 1))
 	})
@@ -161,17 +163,27 @@ func (c Claim) Judge() *Obstacle {
 	_, v := c.Freshest()
 	doubtful := func(holder Holder) bool {
 		k := c.Replies[holder]
-		return k.Blank() || k.Floor.Compare(v.History.Floor()) > 0 || !v.canSeal(holder)
+		return k.Blank() || k.Floor.Compare(v.History.Floor()) > 0
 	}
 	own := Holder{Operator: c.Self}
 	if len(v.Places.Now) == 0 || doubtful(own) || c.Replies[own].ID != v.Heirs.IDs[c.Self] {
 		return &Obstacle{NoHeir: true}
 	}
-	unread := v.lacking(c.Replies, func(r Replies) []Name {
-		return v.Places.CouldHold(func(holder Holder) bool { _, counts := r[holder]; return !counts || doubtful(holder) })
-	})
-	if len(unread) > 0 {
+	counted := maps.Clone(c.Replies)
+	maps.DeleteFunc(counted, func(holder Holder, _ Kept) bool { return doubtful(holder) })
+	if unread := v.unsealed(counted); len(unread) > 0 {
 		return &Obstacle{Unread: unread}
 	}
 	return nil
+}
+
+// unsealed returns the places that a survivor lacks, given the replies that count.
+func (v View) unsealed(counted Replies) []Name {
+	names := v.lacking(v.excused(counted, InWrites), func(r Replies) []Name {
+		return v.Places.CouldHold(func(holder Holder) bool { return r[holder].Blank() || !v.canSeal(holder) })
+	})
+	if len(names) == 0 && v.KeepsTo(InTakeovers) && counted[TheStore].Blank() {
+		return []Name{Store}
+	}
+	return names
 }

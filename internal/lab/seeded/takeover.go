@@ -80,6 +80,8 @@ type takeoverTrial struct {
 	idle bool
 	// tieless is set once the replicas can write no chain in the store. Survivors still can.
 	tieless bool
+	// duty is what the replicas want of the store. Any must be safe at any time.
+	duty place.Duty
 }
 
 var trialOperators = []fleet.OperatorID{"op0", "op1", "op2"}
@@ -227,7 +229,10 @@ func (t *takeoverTrial) decide(r *ledgerReplica) {
 	if t.tieless {
 		named = s.Heirs.WithoutStore(heirs, r.held)
 	}
-	switch {
+	switch anchor, due := s.Anchored(t.duty, floors, r.held); {
+	case due:
+		anchor.Since = t.write(s)
+		s.Anchor = anchor
 	case t.w.chance(0.2):
 		wanted := t.site.Wanted(s.Places.Now, s.History, floors).Without(func(holder place.Holder) bool { return t.cut[r][holder] })
 		if next, changed := s.Places.Changed(wanted, s.History, floors); changed {
@@ -377,6 +382,11 @@ var takeoverTroubles = []func(*takeoverTrial){
 	},
 	(*takeoverTrial).suspect,
 	(*takeoverTrial).suspect,
+	func(t *takeoverTrial) {
+		if t.w.chance(0.2) {
+			t.duty = pick(t.w, []place.Duty{place.NoDuty, place.NoDuty, place.InTakeovers, place.InWrites})
+		}
+	},
 	func(t *takeoverTrial) { t.cutOff(pick(t.w, t.replicas)) },
 	func(t *takeoverTrial) { delete(t.cut, pick(t.w, t.replicas)) },
 	func(t *takeoverTrial) { t.loseDisk(pick(t.w, pick(t.w, t.replicas).committed.Places.Holders())) },

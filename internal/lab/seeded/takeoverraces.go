@@ -77,6 +77,34 @@ var takeoverRaces = []func(t *takeoverTrial, old *ledgerState, a, b place.Holder
 		t.putBack(b)
 		t.run(t.press(t.claimant("op1"), b, place.TheStore), a, place.TheStore)
 	},
+	// The store is to be in every takeover, which the places may have yet to hear. A survivor seals the zones, and one is put back.
+	func(t *takeoverTrial, old *ledgerState, a, b place.Holder) {
+		t.duty, t.idle = place.InTakeovers, false
+		t.run(old, pick(t.w, [][]place.Holder{nil, t.all})...)
+		t.keepCopy(a)
+		t.run(t.press(t.claimant("op1"), a, b), a, b)
+		t.putBack(a)
+		t.run(old, a, place.TheStore)
+	},
+	// The store has that duty, and a survivor seals it. The other zone is put back, and the old ledger reaches only the zones.
+	func(t *takeoverTrial, old *ledgerState, a, b place.Holder) {
+		t.duty, t.idle = place.InTakeovers, false
+		t.run(old, t.all...)
+		t.keepCopy(b)
+		t.run(t.press(t.claimant("op1"), b, place.TheStore), b, place.TheStore)
+		t.putBack(b)
+		t.run(old, a, b)
+	},
+	// The store has a duty, which may be about to end. The zones take writes without it, and one is put back.
+	func(t *takeoverTrial, old *ledgerState, a, b place.Holder) {
+		t.duty, t.idle = pick(t.w, []place.Duty{place.InTakeovers, place.InWrites}), false
+		t.run(old, t.all...)
+		t.keepCopy(b)
+		t.duty = pick(t.w, []place.Duty{place.NoDuty, t.duty})
+		t.run(old, a, b)
+		t.putBack(b)
+		t.run(t.press(t.claimant("op1"), b, place.TheStore), b, place.TheStore)
+	},
 	// The store stops breaking ties for the ledger, and a survivor seals it even so.
 	func(t *takeoverTrial, old *ledgerState, a, b place.Holder) {
 		t.tieless, t.idle = true, false

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"golang.org/x/sys/unix"
 
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/rpc"
 )
 
@@ -113,14 +115,20 @@ func TestAReplicaThatIsTooFarForAnElectionGetsNoVote(t *testing.T) {
 	_, err := Rescue(b.dirs(0, 1), "")
 	require.NoError(t, err)
 	var delay atomic.Int64
-	delay.Store(int64(550 * time.Millisecond))
 	b.behind(0, &delay)
+	// The learner catches up while it is near, and the leader changes no seat.
+	changing := &b.stores[0].replica.changing
+	b.configs[1].beforeEtcd = sync.OnceFunc(changing.Lock)
 	b.behind(1, &delay)
+	b.ready(1)
+	delay.Store(int64(electionTicks * heartbeat * 2 / 3))
+	r := b.stores[1].replica
+	log := walfile.Follow(r.dir.data())
+	defer log.Close()
 	require.Eventually(t, func() bool {
-		server, err := b.stores[1].replica.serving()
-		return err == nil && server.AppliedIndex() > 1
-	}, 2*patience, 10*time.Millisecond)
-	require.Never(t, func() bool { return b.stores[0].Voters() > 1 }, 15*time.Second, 10*time.Millisecond)
+		return errors.Is(r.seekPromotion(t.Context(), r.open.Load(), log), errTooFar)
+	}, patience, 10*time.Millisecond)
 	delay.Store(0)
+	changing.Unlock()
 	require.Eventually(t, func() bool { return b.stores[0].Voters() == 2 }, patience, 10*time.Millisecond)
 }

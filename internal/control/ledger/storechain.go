@@ -24,7 +24,8 @@ import (
 
 const (
 	chainPrefix = "ledger-"
-	// linksKept is how many of a chain's objects stay, and so how far behind the store a survivor may be.
+	// A chain keeps its last linksKept objects, and the last so many that have entries, since reads and beats make most.
+	// That is how far behind the store a survivor may be.
 	linksKept   = 128
 	linksAtOnce = 32
 	// storeID stands for the store's Kept.ID.
@@ -58,6 +59,8 @@ type chains struct {
 	writing sync.Mutex
 	// head is the end of its own chain, if that is known.
 	head *link
+	// filled has the numbers of the last links that it wrote with entries.
+	filled []uint64
 
 	mu sync.Mutex
 	// activity sums up the beats and seals that were last read, and since is when it was first so.
@@ -155,7 +158,7 @@ func (cs *chains) findHead(ctx context.Context) (link, error) {
 	head := link{chain: cs.own}
 	if numbers := all[cs.own]; len(numbers) > 0 {
 		for _, number := range numbers[:max(0, len(numbers)-linksKept)] {
-			cs.remove(ctx, number)
+			cs.retire(ctx, number)
 		}
 		head, err = cs.read(ctx, cs.own, numbers[len(numbers)-1])
 	}
@@ -170,8 +173,28 @@ func (cs *chains) findHead(ctx context.Context) (link, error) {
 	return head, err
 }
 
-func (cs *chains) remove(ctx context.Context, number uint64) {
-	_ = cs.store.DeleteOnce(ctx, cs.fleet, linkName(cs.own, number)) // findHead tries again
+// retire deletes an old link, unless it is kept for its entries.
+func (cs *chains) retire(ctx context.Context, number uint64) {
+	if !slices.Contains(cs.filled, number) {
+		_ = cs.store.DeleteOnce(ctx, cs.fleet, linkName(cs.own, number)) // findHead tries again
+	}
+}
+
+// age notes the link that follows a head, and returns the numbers of those that it makes old.
+func (cs *chains) age(head, next link) (old []uint64) {
+	if head.number > linksKept {
+		old = append(old, head.number-linksKept)
+	}
+	if len(next.Batches) > 0 && !slices.Contains(cs.filled, head.number+1) {
+		cs.filled = append(cs.filled, head.number+1)
+	}
+	if len(cs.filled) > linksKept {
+		if cs.filled[0]+linksKept < head.number {
+			old = append(old, cs.filled[0])
+		}
+		cs.filled = cs.filled[1:]
+	}
+	return old
 }
 
 // hold is api.HoldLedger for the store.
@@ -199,8 +222,8 @@ func (cs *chains) hold(ctx context.Context, req api.HoldRequest) (api.Holding, e
 		_, err := cs.read(ctx, cs.own, head.number)
 		return err
 	})
-	if head.number > linksKept {
-		beside.Go(func() error { cs.remove(ctx, head.number-linksKept); return nil })
+	for _, number := range cs.age(head, next) {
+		beside.Go(func() error { cs.retire(ctx, number); return nil })
 	}
 	next, won, err := cs.extend(ctx, head, next)
 	if err := errors.Join(err, beside.Wait()); err != nil {

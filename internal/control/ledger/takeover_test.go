@@ -256,6 +256,31 @@ func TestAChainThatMissedTheSealKeepsTheStoreFromCounting(t *testing.T) {
 	require.Zero(t, second.Sealed, "so the survivor must not")
 }
 
+func TestBeatsPushNoEntriesOutOfTheStore(t *testing.T) {
+	t.Parallel()
+	backups, _ := markedStore(t)
+	cs := &chains{store: backups, fleet: "f", own: "op0"}
+	hold := func(times int, batches ...place.Batch) {
+		history := fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: "s", Revision: 1}}, Revision: 1}
+		for range times {
+			_, err := cs.hold(t.Context(), api.HoldRequest{Offer: place.Offer{History: history, Admits: storeID}, Batches: batches})
+			require.NoError(t, err)
+		}
+	}
+	first, later := place.Batch{Last: fleet.Position{Index: 1}}, place.Batch{Last: fleet.Position{Index: 2}}
+	hold(1, first)
+	hold(linksKept + 2)
+	found, err := cs.batches(t.Context(), 1)
+	require.NoError(t, err)
+	require.Contains(t, found, first)
+
+	hold(linksKept, later)
+	found, err = cs.batches(t.Context(), 1)
+	require.NoError(t, err)
+	require.NotContains(t, found, first)
+	require.Len(t, found, linksKept)
+}
+
 func TestTwoZonesOfThreeDieOneAfterTheOther(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 5, 3)

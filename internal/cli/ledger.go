@@ -128,7 +128,7 @@ func ledgerRebuildCommand(g *globals) *cobra.Command {
 					fmt.Fprintf(w, "Blocked until more of their volumes can be read, or an override: %s.\n", firstFew(rebuilt.Unproved, namesShown))
 				}
 				if rebuilt.StoreUnread {
-					fmt.Fprintln(w, "The backup store could not be read. A cluster that lacks a volume stays blocked until it can.")
+					fmt.Fprintln(w, "The backup store could not be read. A cluster that may have gone on elsewhere stays blocked until it can.")
 				}
 				fmt.Fprintf(w, "Put back any specs that were lost with: %s\n", g.command("apply -f FLEET"))
 			})

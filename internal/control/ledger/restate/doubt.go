@@ -16,6 +16,7 @@ func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
 	missing := r.countMissing()
 	ruledOut := storeShowsOverrides && r.neverSealed()
 	b := &fleet.Block{Cause: fleet.OutOfReach, Missing: r.unread, Need: max(1, missing-copiesToOpen+1)}
+	elsewhere := r.unlisted || r.contested
 	switch {
 	case r.contested:
 		b.Cause, b.Missing, b.Need = fleet.Foreign, nil, 0
@@ -53,10 +54,15 @@ func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
 		b.Why = fmt.Sprintf("an override began generation %d, and the backup store, which would show whether that opened, can't be read", r.unopened.generation)
 	case r.unopened.generation != 0:
 		b.Why = fmt.Sprintf("an override began generation %d, and nothing shows that it opened", r.unopened.generation)
+	// Only an override, which the store shows, and a recovery from mirrors leave every volume as it was.
+	case r.forgetful && r.storeUnread:
+		b.Why, elsewhere = "a later generation may be on machines that are off, and the backup store can't be read", true
+	case r.forgetful && r.mirrorsMayHaveSpoken():
+		b.Why, elsewhere = "the mirrors of a majority are sealed or gone, so a later generation may be on machines that are off", true
 	default:
 		return nil
 	}
-	if len(r.unread) == 0 && !r.unlisted && !r.contested {
+	if len(r.unread) == 0 && !elsewhere {
 		b.Cause = fleet.Empty
 	}
 	if strangers := r.strangers(); len(strangers) > 0 {

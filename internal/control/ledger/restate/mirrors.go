@@ -45,6 +45,12 @@ func (r reading) mirrorsUnsealed(t fleet.Testimony) bool {
 	return !r.sighted.SawSeal(t.Identity)
 }
 
+// mirrorsMayHaveSpoken reports whether mirrors alone may have closed the generation, for a majority whose volumes are unsealed.
+func (r reading) mirrorsMayHaveSpoken() bool {
+	spokenFor := r.countVoters(func(t fleet.Testimony) bool { return !r.mirrorsUnsealed(t) && t.SealedThrough < r.opened })
+	return spokenFor >= fleet.Majority(len(r.voters()))
+}
+
 // outruns reports whether a mirror that a volume notes has entries which that lacks. It is then a later state of
 // the same member, and may have writes that the volume has undone (rule 12).
 func (r reading) outruns(id fleet.MirrorID, t fleet.Testimony) bool {

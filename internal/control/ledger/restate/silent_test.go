@@ -54,3 +54,41 @@ func TestAKeeperThatNothingListsIsASilentMachine(t *testing.T) {
 	}
 	requireState(t, with(c, found), fleet.Open, 1, 1)
 }
+
+// A whole later generation may be on machines that are off, and that only the lost ledger knew.
+func TestMachinesThatNothingNamesMayHaveALaterGeneration(t *testing.T) {
+	running := func() Findings {
+		found := Findings{Known: map[fleet.MachineID]bool{"far": true}}
+		for i, f := range whole(1, 3) {
+			if f = noted(f, running(1, 3)); i > 0 {
+				id := fleet.MirrorID(fmt.Sprint("mirror", i))
+				f.Mirrors.Waits = []fleet.MirrorLink{{ID: id, Keeper: "far"}}
+				found.Mirrors = append(found.Mirrors, fleet.MirrorTestimony{ID: id, Machine: "far", Of: f.Testimony.Identity, Disk: f.Testimony.Disk})
+			}
+			found.Volumes = append(found.Volumes, f)
+		}
+		return found
+	}
+	for name, c := range map[string]struct {
+		change  func(*Findings)
+		blocked bool
+	}{
+		"the store is unread":            {func(f *Findings) { f.StoreUnread = true }, true},
+		"a majority's mirrors are gone":  {func(f *Findings) { f.Mirrors = nil }, true},
+		"or sealed":                      {func(f *Findings) { f.Mirrors[0].Sealed, f.Mirrors[1].Sealed = true, true }, true},
+		"one mirror is gone":             {func(f *Findings) { f.Mirrors = f.Mirrors[:1] }, false},
+		"a scheduler lists every volume": {func(f *Findings) { f.Known, f.StoreUnread, f.Mirrors = nil, true, nil }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			found := running()
+			c.change(&found)
+			require.Equal(t, c.blocked, with(nameOnly, found).Unproved != nil)
+		})
+	}
+
+	found := running()
+	found.StoreUnread = true
+	waiting := with(nameOnly, found)
+	require.Equal(t, fleet.OutOfReach, waiting.Unproved.Cause)
+	requireState(t, with(waiting, running()), fleet.Open, 1, 1)
+}

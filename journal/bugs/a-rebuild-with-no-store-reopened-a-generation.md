@@ -1,0 +1,15 @@
+# A rebuild with no store reopened a replaced generation
+
+**Found by** a model tester of the core.
+
+**How it showed.** On plain hosts, a cluster that lay wholly in a dead zone was recovered from its mirrors, took a write, and regrew. Its new machines then went off, every operator's disk was lost, the store's mount went away, and the first zone returned. The rebuild reopened generation 1, a read gave the old value, and revision 3 was used again. An override in place of the recovery ended the same way.
+
+**Cause.** The list of machines was lost with the ledger, so none counted as silent. [The fix before](a-rebuild-reopened-a-generation-whose-keepers-were-unread.md) covered only a keeper that nothing lists. Here the keepers answered, and had long since deleted the mirrors. That fix had mended the example and not the kind.
+
+**Fix.** Two things can replace a generation and leave all its volumes untouched. An override tells the store first, and a recovery from mirrors seals those of a majority. Where only the ledger listed the machines, a cluster is now blocked until both are ruled out.
+
+**Not chosen.** To treat such a platform as if a machine were always silent. A rebuild in the middle of a recovery would then need an override, though it had read every volume.
+
+**Cost.** On hosts and Kubernetes, a rebuild that can't read the store blocks every cluster until it can. One silent machine had that effect already.
+
+**Test.** `restate` `TestMachinesThatNothingNamesMayHaveALaterGeneration`. The seeded simulation has a scheduler that lists every volume, so it has no weakened form of this rule.

@@ -301,7 +301,9 @@ func serve(lease time.Duration, members ...*process) {
 	for _, p := range members {
 		// A member that is slow, or is taking a snapshot, says so without waiting.
 		for began := time.Now(); !p.ready(soon - time.Since(began)); time.Sleep(10 * time.Millisecond) {
-			require.Less(p.c.t, time.Since(began), soon, "it never became ready")
+			if time.Since(began) >= soon {
+				p.c.t.Fatalf("it never became ready, and is %+v", p.state())
+			}
 			p.syncAgainIfSlow()
 		}
 	}

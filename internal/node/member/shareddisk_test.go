@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -101,7 +102,8 @@ func TestADefragmentationThatLackedRoomIsDueOnceThereIsSome(t *testing.T) {
 	p.await(bloated)
 
 	p.leaveFree(0)
-	require.ErrorContains(t, defragment(), "too little room")
+	// It may have said so from before it was full, and has nothing to gain until the compaction's pages are free.
+	require.EventuallyWithT(t, func(t *assert.CollectT) { require.ErrorContains(t, defragment(), "too little room") }, soon, 10*time.Millisecond)
 	p.leaveFree(1 << 40)
 	p.await(bloated)
 	require.NoError(t, defragment())

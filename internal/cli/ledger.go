@@ -12,7 +12,9 @@ import (
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
+	"requorum/internal/wire/rpc"
 )
 
 func init() { register(ledgerCommand) }
@@ -51,6 +53,9 @@ func ledgerStatusCommand(g *globals) *cobra.Command {
 					table.row(orDash(s.Operator), s.Address, s.Role, orDash(s.Member), orDash(s.Last), orDash(s.Why))
 				}
 				table.flush()
+				if slices.ContainsFunc(all, func(s ledger.Status) bool { return s.Waits != nil }) {
+					showExpired(cmd.Context(), w, client)
+				}
 			})
 			if !slices.ContainsFunc(all, func(s ledger.Status) bool { return s.Role == "leader" || s.Role == "follower" }) {
 				if i := slices.IndexFunc(all, func(s ledger.Status) bool { return s.Denied }); i >= 0 {
@@ -60,6 +65,13 @@ func ledgerStatusCommand(g *globals) *cobra.Command {
 			}
 			return err
 		}),
+	}
+}
+
+// showExpired names the machines that the ledger would wait for in vain.
+func showExpired(ctx context.Context, w io.Writer, client *access.Client) {
+	if expired, _ := access.Read(ctx, client, hosts.ListExpired, rpc.None{}); len(expired) > 0 { // not every fleet has the call
+		fmt.Fprintf(w, "\nThe last known certificate has run out on %s. Run `requorum join` there again, which keeps the volumes.\n", firstFew(expired, namesShown))
 	}
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** Such a machine does not start, so it can't say why it is silent, and no operator kept the ends of what it had signed.
 
-**Fix.** Each machine has a row `certified/NAME`, which release ddde32ba ignores. Operators keep their rows on disk, so `status` names these machines and `join`, even while the ledger waits for them. `machines` marks them too.
+**Fix.** Each machine has a row `certified/NAME`, which release ddde32ba ignores. Operators keep their rows on disk, so `status` names these machines and `join`, even while the ledger waits for them. So does `ledger status`, to which the page sends people, and which a first attempt left out. `machines` marks them once the ledger answers.
 
 **Dropped.** To have the machine announce its end, since an operator of ddde32ba refuses a new field. And to go only by its connection, which shows the old certificate after a renewal.
 

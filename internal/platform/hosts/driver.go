@@ -97,6 +97,7 @@ func (d *Driver) Mount(mux *http.ServeMux) {
 	Enrol.Handle(mux, d.enrol)
 	ListMachines.Handle(mux, d.listMachines)
 	RemoveMachine.Handle(mux, d.removeMachine)
+	ListExpired.Handle(mux, func(context.Context, rpc.None) ([]fleet.MachineID, error) { return d.Expired(), nil })
 	GetRoutes.Handle(mux, d.awaitRoutes)
 	getRouteChanges.Handle(mux, d.awaitRouteChanges)
 	putBackPorts.Handle(mux, d.putBackPorts)

@@ -23,6 +23,8 @@ var (
 	Enrol         = rpc.New[Enrolment, Enrolled]("hosts/enrol", pki.Joining)
 	ListMachines  = rpc.New[rpc.None, []MachineState]("hosts/machines", pki.Admin, pki.Viewer)
 	RemoveMachine = rpc.New[Removal, rpc.None]("hosts/remove", pki.Admin)
+	// ListExpired returns the silent machines whose certificates have run out. It needs no ledger.
+	ListExpired = rpc.New[rpc.None, []fleet.MachineID]("hosts/expired", pki.Admin, pki.Viewer)
 	// GetRoutes answers once the routes differ from those with the given tag, or after a while.
 	GetRoutes    = rpc.New[uint64, Routes]("hosts/routes", pki.Platform, pki.Admin, pki.Viewer)
 	putBackPorts = rpc.New[[]Route, rpc.None]("hosts/ports", pki.Platform)

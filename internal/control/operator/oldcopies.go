@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -22,7 +23,7 @@ func (o *Operator) compareOld(ctx context.Context, c fleet.Cluster, agent string
 	return o.withCommit(ctx, c, agent, req.Old, found, o.store.Certificates)
 }
 
-// withCommit adds what a retired volume's log shows committed, if a recovery has ended its generation.
+// withCommit adds what a retired volume's log shows or may have had committed, if a recovery has ended its generation.
 func (o *Operator) withCommit(ctx context.Context, c fleet.Cluster, agent string, old fleet.Identity, found plan.Likeness,
 	certificates func(context.Context, fleet.ClusterName) ([]fleet.Certificate, error),
 ) (plan.Likeness, error) {
@@ -40,9 +41,12 @@ func (o *Operator) withCommit(ctx context.Context, c fleet.Cluster, agent string
 	if g == 0 || g > c.Origin.After {
 		return found, nil
 	}
+	decisions := sync.OnceValues(func() ([]fleet.Certificate, error) {
+		return within(ctx, ledgerTimeout, func(ctx context.Context) ([]fleet.Certificate, error) { return certificates(ctx, c.Spec.Name) })
+	})
 	found.Next = c.Origin
 	if g != c.Origin.After {
-		all, err := within(ctx, ledgerTimeout, func(ctx context.Context) ([]fleet.Certificate, error) { return certificates(ctx, c.Spec.Name) })
+		all, err := decisions()
 		found.Next = fleet.OriginAfter(c.UID, g, all)
 		if err != nil || found.Next.After != g {
 			return found, err
@@ -51,6 +55,15 @@ func (o *Operator) withCommit(ctx context.Context, c fleet.Cluster, agent string
 	t, err := api.Testify.Call(ctx, o.Agents, agent, message.TestifyRequest{VolumeRef: ref})
 	if t.Disk != nil {
 		found.Commit = t.Disk.Commit
+	}
+	if t.Disk != nil && found.Next.Kind() == fleet.SameHistory && t.Disk.Log.Last.Compare(found.Next.Log.Last) > 0 {
+		all, err := decisions()
+		if err != nil {
+			return found, err
+		}
+		if !plan.RulesOutTails(c.UID, g, all) {
+			found.Doubted = t.Disk.Log.Last
+		}
 	}
 	switch {
 	case err != nil, t.Fault == nil:

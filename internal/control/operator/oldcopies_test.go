@@ -94,3 +94,18 @@ func TestARetiredVolumesLogIsReadWithoutItsDatabaseOrManifest(t *testing.T) {
 		require.Equal(t, fleet.Unchecked, found.Fault.Reason, name)
 	}
 }
+
+func TestARetiredVolumesTailIsDoubtedUnlessACertificateRulesItOut(t *testing.T) {
+	at := func(i fleet.Index) fleet.Position {
+		return fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: i}
+	}
+	c := fleet.Cluster{UID: "uid", State: fleet.State{Origin: fleet.Origin{After: 1, Log: fleet.LogAt(at(12))}}}
+	old, o := fleet.Identity{UID: "uid", Volume: "a.1", Member: fleet.NewMemberID(1, 1)}, &Operator{}
+	none := func(context.Context, fleet.ClusterName) ([]fleet.Certificate, error) { return nil, nil }
+	for last, want := range map[fleet.Position]fleet.Position{at(12): {}, at(13): at(13)} {
+		o.Agents = &http.Client{Transport: testifying{Disk: &fleet.Disk{Commit: at(12), Log: fleet.LogAt(last)}}}
+		found, err := o.withCommit(t.Context(), c, "agent", old, plan.Likeness{}, none)
+		require.NoError(t, err)
+		require.Equal(t, want, found.Doubted)
+	}
+}

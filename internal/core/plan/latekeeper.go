@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 )
 
@@ -17,7 +16,7 @@ func (p *planner) noteBypassed(c fleet.Case) {
 	// An abandoned generation's log says nothing new of the mirrors, so the first decision's marks stand.
 	judged := history.Last.Term.Generation() <= c.Opened
 	unread := p.unreadMirrors(c)
-	bypassed := len(unread) > 0 && !standsWithout(c, unread)
+	bypassed := len(unread) > 0 && !standsWithout(c, mirroredBy(unread))
 	for i, mirror := range p.next.Mirrors {
 		switch own := slices.ContainsFunc(unread, func(u unreadMirror) bool { return u.ID == mirror.ID }); {
 		case mirror.Of.Generation() != c.Opened:
@@ -71,13 +70,11 @@ func (p *planner) unreadMirrors(c fleet.Case) (unread []unreadMirror) {
 	return unread
 }
 
-// standsWithout reports whether a case has a majority without the volumes of those mirrors.
-func standsWithout(c fleet.Case, unread []unreadMirror) bool {
-	c.Witnesses = slices.DeleteFunc(slices.Clone(c.Witnesses), func(w fleet.Witness) bool {
+// mirroredBy picks the volumes of those mirrors.
+func mirroredBy(unread []unreadMirror) func(fleet.Witness) bool {
+	return func(w fleet.Witness) bool {
 		return slices.ContainsFunc(unread, func(u unreadMirror) bool { return u.Volume == w.Volume })
-	})
-	without := evidence.Judge(c)
-	return without.Origin != nil || without.NoBase
+	}
 }
 
 // missedWrites returns the recovery that went on without some of a mirror's writes, or nil. A mirror seldom knows that

@@ -79,3 +79,33 @@ func TestAKeeperThatMissedTwoRecoveriesIsStillHeard(t *testing.T) {
 		}
 	}
 }
+
+func TestALateMirrorIsKeptIfARebuildForgotWhatFollowedIt(t *testing.T) {
+	for _, rebuilt := range []bool{false, true} {
+		s, first, _ := recoveredWithoutAKeeper(t, false)
+		s.Cluster.Open(s.Now)
+		s.Cluster.Begin()
+		s.Cluster.Origin = fleet.Origin{After: 2, Log: fleet.LogAt(fleet.Position{Term: fleet.Generation(2).FirstTerm(), Index: 40})}
+		if rebuilt {
+			s.Cluster.Skipped = []fleet.Gap{{After: 3, Before: 1003}}
+		}
+		mirror := s.returns(1, first, 15, 11)
+		require.Equal(t, rebuilt, mirror.Keep)
+		require.False(t, mirror.Unsalvaged(), "no loss is known")
+	}
+}
+
+func TestATailIsRuledOutOnlyByAMajorityThatNeverStopped(t *testing.T) {
+	s, _, _ := recoveredWithoutAKeeper(t, true)
+	certificates := []fleet.Certificate{*s.last.Certificate}
+	require.True(t, RulesOutTails(s.Cluster.UID, 1, certificates), "the third voter's mirror bore its volume out")
+	certificates[0].Case.Mirrors = nil
+	require.False(t, RulesOutTails(s.Cluster.UID, 1, certificates), "the third volume was at rest")
+	for _, w := range certificates[0].Case.Witnesses {
+		if w.Testimony != nil {
+			w.Testimony.Running = true
+		}
+	}
+	require.True(t, RulesOutTails(s.Cluster.UID, 1, certificates))
+	require.False(t, RulesOutTails("a namesake", 1, certificates))
+}

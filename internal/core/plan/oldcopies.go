@@ -33,6 +33,8 @@ type Likeness struct {
 	Commit fleet.Position
 	// Next is what the cluster went on from when the volume's generation ended. It is zero if that is not known.
 	Next fleet.Origin
+	// Doubted is the end of its log, if that is past Next and may have been acknowledged. See RulesOutTails.
+	Doubted fleet.Position
 }
 
 // examine reports whether a retired volume holds nothing that the members lack, and otherwise
@@ -90,6 +92,10 @@ func (p *planner) dispose(r *fleet.Retired) {
 		r.Keep, r.Why = true, fmt.Sprintf("%s; it has lost its manifest, and differs from the members: %s", r.Why, s.Likeness.Differs.Why)
 	case dispensable && p.holdsAnothers(*r):
 		r.Keep, r.Why = true, fmt.Sprintf("%s; it holds the data of %s, which can't be compared", r.Why, s.Agent.Identity.Volume)
+	case dispensable && s.Likeness != nil && s.Likeness.Doubted.Index != 0:
+		r.Keep, r.Why = true, fmt.Sprintf("%s; its log goes on to %v, which the cluster lacks and a stopped member's disk may have undone", r.Why, s.Likeness.Doubted)
+	case dispensable && p.beyondJudging(s):
+		r.Keep, r.Why = true, r.Why+"; the ledger has lost the recovery that its log would be checked against"
 	case dispensable && s.Likeness != nil && s.Likeness.Partial && r.Until.IsZero():
 		r.Until = p.Now.Add(p.Policy.Retention)
 	case dispensable && p.Archiving.HoldsVolume(&p.next, *r, p.Machines[s.Where.Machine]):
@@ -129,6 +135,12 @@ func (p *planner) holdsMore(r fleet.Retired) bool {
 	found := p.Volumes[r.Volume].Likeness
 	return found != nil && found.Next.After != 0 && (found.Next.Kind() == fleet.SameHistory || r.Fresh) &&
 		!found.Next.Log.Holds(found.Commit)
+}
+
+// beyondJudging reports whether a retired volume may have a log, and a rebuild has left nothing to hold that against.
+func (p *planner) beyondJudging(s Seen) bool {
+	found := s.Likeness
+	return found != nil && found.Next.After == 0 && p.endedBeforeRebuild(s.Agent.Identity.Generation())
 }
 
 // dissents reports whether a retired volume was found to differ from the members, in entries that are

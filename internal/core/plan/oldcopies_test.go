@@ -132,3 +132,21 @@ func TestARetiredVolumeWithAnothersManifestIsKept(t *testing.T) {
 		require.True(t, s.Cluster.Retired[0].Keep, name)
 	}
 }
+
+func TestARetiredVolumeIsKeptIfARebuildForgotWhatFollowedIt(t *testing.T) {
+	for kept, next := range map[bool]fleet.Origin{false: {After: 1, Log: logTo(12)}, true: {}} {
+		s := healthy(3)
+		s.retired(9, &Likeness{Next: next})
+		s.Cluster.Opened, s.Cluster.Skipped = 3, []fleet.Gap{{After: 3, Before: 1003}}
+		p := planner{Observation: s.Observation, next: s.Cluster.Clone(), out: Decision{Memory: Memory{}}}
+		p.deleteRetired()
+		require.Equal(t, []bool{kept, !kept}, []bool{p.next.Retired[0].Keep, p.next.Retired[0].Deleting})
+	}
+}
+
+func TestARetiredVolumeWhoseTailMayHaveBeenAcknowledgedIsKept(t *testing.T) {
+	s := healthy(3)
+	s.retired(9, &Likeness{Commit: entry(12), Doubted: entry(13), Next: fleet.Origin{After: 1, Log: logTo(12)}})
+	s.next()
+	require.True(t, s.Cluster.Retired[0].Keep)
+}

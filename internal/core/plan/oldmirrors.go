@@ -86,6 +86,8 @@ func (p *planner) disposeOfMirror(mirror fleet.Mirror) {
 	case !p.heard(mirror):
 	case t == nil || !t.Sealed || t.Disk == nil:
 		p.do("", admission.Background, Step{Machine: mirror.Keeper, TestifyMirror: &message.TestifyMirrorRequest{ID: mirror.ID, Seal: true}})
+	case mirror.Bypassed == nil && !p.follows(mirror) && p.endedBeforeRebuild(mirror.Of.Generation()): // nothing is left to hold it against
+		p.next.Mirror(mirror.ID).Keep = true
 	case p.holdsLostWrites(mirror, *t.Disk):
 		p.next.Mirror(mirror.ID).Keep = true
 	case p.missedWrites(mirror, *t.Disk) != nil:

@@ -119,7 +119,7 @@ func (p *planner) waitForKeeper(c fleet.Case, testified bool) (waiting bool) {
 			return false // it keeps all that an earlier decision found, which has waited already
 		}
 	}
-	if standsWithout(c, unread) {
+	if standsWithout(c, mirroredBy(unread)) {
 		return false
 	}
 	over := p.wait(watch{p.keeperWait(), yes, keeperGrace})

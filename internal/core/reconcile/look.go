@@ -18,6 +18,7 @@ type look struct {
 	r       *Reconciler
 	cluster *fleet.Cluster
 	done    func(*look, error)
+	askedAt time.Time
 	// thorough waits even for members on machines that are known to be silent, once.
 	thorough bool
 	// hasty is set when the last look waited in vain for a proof, and too few voters are in reach
@@ -48,7 +49,7 @@ type look struct {
 // The observation holds only if the two turn out to be one version.
 func (r *Reconciler) observe(thorough bool, done func(*look, error)) {
 	c := &r.record.Cluster
-	l := &look{r: r, cluster: c, done: done, thorough: thorough, full: r.doubtful, floors: fleet.Floors{}}
+	l := &look{r: r, cluster: c, done: done, askedAt: r.now, thorough: thorough, full: r.doubtful, floors: fleet.Floors{}}
 	l.seen = plan.Observation{Cluster: *c, Volumes: r.known(c), Chores: r.view.Chores(c)}
 	l.hasty = !l.full && r.unproved && r.fewInReach(&l.seen)
 	r.look = l

@@ -36,9 +36,8 @@ func (r *Reconciler) settle() {
 }
 
 func (r *Reconciler) lookAndDecide(thorough bool) {
-	began := r.now
 	r.observe(thorough, func(l *look, err error) {
-		if err == nil && thorough {
+		if err == nil {
 			l.passOverEdits()
 		}
 		switch {
@@ -46,7 +45,7 @@ func (r *Reconciler) lookAndDecide(thorough bool) {
 			r.endPass(Passed{}, 0)
 		case err != nil:
 			r.endPass(Passed{Err: err}, 0)
-		case l.current.Version != r.record.Version, r.now.Sub(began) > maxLook+r.view.Patience(), r.reconciles && !r.view.Owns(&l.current.Cluster):
+		case !l.stands():
 			r.record = l.current
 			r.endPass(Passed{}, 0)
 		default:
@@ -54,6 +53,12 @@ func (r *Reconciler) lookAndDecide(thorough bool) {
 			r.decide(&decision{seen: &l.seen, thorough: thorough, look: l})
 		}
 	})
+}
+
+// stands reports whether a look that has ended may still be acted on.
+func (l *look) stands() bool {
+	r := l.r
+	return l.current.Version == r.record.Version && r.now.Sub(l.askedAt) <= maxLook+r.view.Patience() && (!r.reconciles || r.view.Owns(&l.current.Cluster))
 }
 
 // decision is the planner's, with what it was made from.
@@ -158,7 +163,11 @@ func (r *Reconciler) write(d *decision, next *Record, pause time.Duration) {
 	r.emit(Write{call(r, &r.passing, 0, func(stored *Record, err error) {
 		if err != nil {
 			r.trail = trail{}
-			r.endPass(Passed{Err: err}, 0)
+			if l := d.look; l != nil && l.passOverEdits() && l.stands() {
+				r.decide(d)
+			} else {
+				r.endPass(Passed{Err: err}, 0)
+			}
 			return
 		}
 		r.emit(Recorded{r.record, stored, d.seen.Now})

@@ -85,6 +85,10 @@ func (p *planner) suspectDisk(m fleet.Member, s Seen) suspicion {
 		}
 		return suspicion{fault, p.watchOf(failing, m.Volume, true, replaceGrace)}
 	}
+	// Its agent may have answered before it was rewritten, and the leader after it was added.
+	if was := p.Cluster.Member(m.Volume); was != nil {
+		m.Role = was.Role
+	}
 	rewritable := m.Role == fleet.Joining || p.unbornSource(m)
 	switch {
 	case blank:

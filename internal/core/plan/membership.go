@@ -117,7 +117,7 @@ func (p *planner) wantedChange(quorum message.MemberState) *fleet.Proposal {
 		if s := p.Volumes[m.Volume]; s.placed() && p.holds(*m) && p.freeURL(quorum, s) {
 			return &fleet.Proposal{Change: fleet.Change{Kind: fleet.UpdateURL, Member: m.ID, URLs: []string{s.Agent.Address.PeerURL()}}}
 		}
-		if peer.Learner && (learner == nil || !p.able(*learner)) {
+		if peer.Learner && (learner == nil || !p.able(*learner) && !p.hearsNoLeader(*m)) {
 			learner = m
 		}
 	}
@@ -130,6 +130,9 @@ func (p *planner) wantedChange(quorum message.MemberState) *fleet.Proposal {
 			return &fleet.Proposal{Change: fleet.Change{Kind: fleet.Remove, Member: leaver.ID}}
 		}
 		return p.nextLearner(quorum)
+	}
+	if p.hearsNoLeader(*learner) {
+		return p.passLearners(quorum)
 	}
 	if s := p.Volumes[learner.Volume]; !s.booted() || s.Member.Applied+catchUpSlack < quorum.Commit {
 		return nil
@@ -152,6 +155,22 @@ func (p *planner) wantedChange(quorum message.MemberState) *fleet.Proposal {
 		return nil
 	}
 	return &fleet.Proposal{Change: fleet.Change{Kind: fleet.Promote, Member: learner.ID}, CaughtUp: learner.ID}
+}
+
+func (p *planner) hearsNoLeader(m fleet.Member) bool {
+	s := p.Volumes[m.Volume]
+	return s.booted() && s.Member.Leader == 0
+}
+
+// passLearners adds the next joiner once no learner has heard a leader for a while, as across a cut link. Each would
+// otherwise hold up the joiners in reach until it was given up. A change of the voters that is on record stands.
+func (p *planner) passLearners(quorum message.MemberState) *fleet.Proposal {
+	unheard := Condition{timer: unled, Generation: p.Cluster.Generation, Progress: [3]uint64{uint64(len(quorum.Membership))}}
+	over := p.wait(watch{unheard, yes, electionGrace})
+	if !over || p.next.Proposal != nil && p.next.Proposal.Kind != fleet.AddLearner {
+		return nil
+	}
+	return p.nextLearner(quorum)
 }
 
 // vacateURL frees a URL that a peer has left and another member has been given, since etcd lets no

@@ -43,6 +43,7 @@ const (
 const (
 	down       timer = iota + well + 1 // it has no quorum, and won't have by itself
 	leaderless                         // its voters run, and commit nothing
+	unled                              // its learners run, and hear no leader
 	awaited                            // a better volume is on its way than those at hand
 	unmirrored                         // it waits for a mirror
 	fenced                             // the leases of members that were given up are running out

@@ -39,3 +39,28 @@ func TestAZoneThatIsAwayForFifteenSecondsKeepsItsMembers(t *testing.T) {
 		}))
 	}
 }
+
+func TestALoneVoterRegrowsBesideACutLink(t *testing.T) {
+	for s := *first; s < *first+*healSeeds; s++ {
+		assertHealed(t, s, treat(s, nil, func(w *ward) {
+			hostsBy := func(one *machine) (zone []host) {
+				for _, m := range filter(w.machines, func(m *machine) bool { return m.Zone == one.Zone }) {
+					zone = append(zone, m.host)
+				}
+				return zone
+			}
+			closed := w.ledger.record.Generation
+			w.at("certified", func() {
+				source := w.volume(w.ledger.record.Origin.Source).on
+				far := pick(w.world, filter(w.machines, func(m *machine) bool { return m.Zone != source.Zone }))
+				w.net.cut(hostsBy(source), hostsBy(far))
+				w.net.cut(hostsBy(far), hostsBy(source))
+			})
+			w.edit(func(c *fleet.Cluster) { c.Phase = fleet.Closing })
+			w.within(50*time.Second, "it has two voters", func() bool {
+				c := w.ledger.record
+				return c.Opened > closed && len(w.truth.tips[c.Opened].members.Voters()) > 1
+			}, w.done)
+		}))
+	}
+}

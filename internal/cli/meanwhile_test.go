@@ -54,7 +54,7 @@ func TestAnOverrideNamesAVolumeThatWasRolledBack(t *testing.T) {
 	look.Volumes[2].Problem = fleet.Refuse(fleet.RolledBack, "its log ends at 904, and its member had synced 905")
 	o.Add(look)
 	for _, args := range [][]string{{"plan", "shop"}, {"override", "shop", "--plan", "p-shop", "--accept-data-loss", "--reason", "fire"}, {"overrides"}} {
-		require.Contains(t, o.run(0, args...), "rolled back on "+string(look.Volumes[2].Volume))
+		require.Contains(t, o.run(0, args...), "may have been rolled back on "+string(look.Volumes[2].Volume))
 	}
 }
 

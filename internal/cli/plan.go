@@ -198,7 +198,7 @@ func describeLoss(b fleet.Block) string {
 	}
 	if b.LostEntries == 0 && b.LostRevisions == 0 {
 		if len(b.RolledBack) > 0 {
-			return "any later writes, such as those that were rolled back on " + firstFew(b.RolledBack, len(b.RolledBack))
+			return "any later writes, such as those that may have been rolled back on " + firstFew(b.RolledBack, len(b.RolledBack))
 		}
 		return "any later writes; none is known"
 	}

@@ -27,5 +27,5 @@ func MirrorUndone(loss fleet.Loss, of fleet.Identity, d *fleet.Disk) *fleet.Refu
 }
 
 func errShort() *fleet.Refusal {
-	return fleet.Refuse(fleet.RolledBack, "its own mirror holds more than it")
+	return fleet.Refuse(fleet.RolledBack, "its own mirror holds more than it, so it either undid a write or died during one")
 }

@@ -198,6 +198,6 @@ type Block struct {
 	// LostEntries and LostRevisions are known to be lost by an override. They are lower bounds.
 	LostEntries   uint64 `json:"lostEntries"`
 	LostRevisions int64  `json:"lostRevisions"`
-	// RolledBack are volumes that lack something which they once had, and which may have been committed. It is only for people.
+	// RolledBack are volumes that lack something which they or their mirrors once had, and which may have been committed. It is only for people.
 	RolledBack []VolumeID `json:"rolledBack,omitempty"`
 }

@@ -99,3 +99,14 @@ func TestALostClusterThatLeftOnlyItsRecordIsNotOpenedEmpty(t *testing.T) {
 	require.NoError(t, o.Store.Delete(t.Context(), held))
 	require.NotContains(t, o.run(0, apply...), "BLOCKED")
 }
+
+func TestALostFleetsAuthorityLeavesNoNewFieldInTheLedger(t *testing.T) {
+	o, dir := onCall{admintest.Start(t), t}, t.TempDir()
+	lost, err := pki.CreateAuthority(dir)
+	require.NoError(t, err)
+	require.NoError(t, o.Backups.NoteRevokedClients(t.Context(), lost.Fleet(), nil))
+	o.run(0, "restore", "--all", "--latest", "--accept-data-loss", "--confirm-stopped", "--reason", "lost", "--authority", dir)
+	settings, err := o.Store.Settings(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, settings)
+}

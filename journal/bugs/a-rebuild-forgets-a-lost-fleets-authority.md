@@ -6,10 +6,10 @@
 
 **Cause.** `Settings.LostFleet` was only in the ledger. Without it, members' certificates are issued with no chain to the old authority.
 
-**Fix.** The store has it too. An operator whose ledger lacks it, while a cluster has a predecessor, takes it back with both fleets' revocations. It tries before it signs for such a member, and every 30 s.
+**Fix.** The store has it too. A rebuild takes it back, with each cluster's predecessor and both fleets' revocations. If the store is down, the operators try again every 30 s.
 
 **Option that lost.** A plain copy. Every machine can write to the store, and anybody can make an authority that vouches for this fleet's. So the copy is signed with the fleet's own key.
 
-**Cost.** If the store is down after a rebuild, such a member's certificate waits for 1 s, and is then issued without the chain. That member refuses the old clients until it is replaced.
+**What remains.** No recovery waits for the store. So a member that joins before then refuses the old clients, until it is replaced.
 
 **Tests.** `acceptance` `TestARebuiltLedgerStillAcceptsALostFleetsClients`, and `pki` `TestOnlyALostFleetThatThisOneKeptIsRecalled`.

@@ -152,7 +152,9 @@ type cache struct {
 	adoption atomic.Int64
 	opened   map[fleet.ClusterUID]fleet.Generation
 	settings fleet.Settings
-	list     listing
+	// lost has the keys under lostPrefix.
+	lost map[string]*mvccpb.KeyValue
+	list listing
 	// The cache is as source had it at revision. advanced is closed and replaced when that changes.
 	source    *etcdserver.EtcdServer
 	revision  int64
@@ -275,9 +277,15 @@ func (c *cache) load(ctx context.Context, server *etcdserver.EtcdServer) (int64,
 	if err != nil {
 		return 0, err
 	}
+	lostAt := under(lostPrefix)
+	lostAt.Revision, lostAt.Serializable = at.Revision, true
+	lost, err := server.Range(ctx, lostAt)
+	if err != nil {
+		return 0, err
+	}
 	// Everything is deleted and put back in one step, so that readers see no gap.
 	events := c.deleteAll()
-	for _, kv := range append(clusters.Kvs, settings.Kvs...) {
+	for _, kv := range slices.Concat(clusters.Kvs, settings.Kvs, lost.Kvs) {
 		events = append(events, &mvccpb.Event{Kv: kv})
 	}
 	c.adoption.Store(0)
@@ -298,6 +306,9 @@ func (c *cache) deleteAll() []*mvccpb.Event {
 	for name := range c.records {
 		events = append(events, &mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(clusterKey(name))}})
 	}
+	for key := range c.lost {
+		events = append(events, &mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(key)}})
+	}
 	c.mu.RUnlock()
 	return events
 }
@@ -315,6 +326,7 @@ func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events
 
 	c.mu.Lock()
 	c.withheld = withheld
+	c.noteLost(events)
 	visited := c.order
 	for name, r := range changed {
 		old := c.records[name]

@@ -22,6 +22,9 @@ var fates = map[string]fate{
 	overridePrefix:    keptAsItIs, // the store gives back the lost ones, and later outcomes
 	deletedPrefix:     keptAsItIs, // machines give back the lost ones
 	inferredPrefix:    keptAsItIs,
+	lostPrefix:        keptAsItIs, // the store gives back all that lies under it
+	lostFleetKey:      keptAsItIs,
+	predecessorPrefix: keptAsItIs,
 	untoldPrefix:      keptAsItIs,
 	floorsPrefix:      keptAsItIs, // an old floor is only lower
 	pagePrefix:        keptAsItIs,

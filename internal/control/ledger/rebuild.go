@@ -322,8 +322,10 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 	if kept := survey.Policy.Revision; kept > 0 && (len(stored.Kvs) == 0 || stored.Kvs[0].ModRevision < kept) {
 		settings.Adopt(survey.Policy.Policy)
 	}
-	settings.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(settings.Revoked, survey.Revoked))))
+	recalled, revoked := s.recallForRebuild(ctx, survey)
+	settings.AlsoRevoke(append(revoked, survey.Revoked...))
 	put(settingsKey, settings)
+	writes = append(writes, recalled...)
 	for _, name := range slices.Sorted(maps.Keys(survey.Clusters)) {
 		old, found := *cmp.Or(left.records[name], new(Record)), survey.Clusters[name]
 		found.Deleted, out.StoreUnread = deleted[name], out.StoreUnread || found.StoreUnread

@@ -96,9 +96,10 @@ type Store struct {
 	// holderTimeout bounds a call to a machine that holds the ledger's floor, and storeTimeout one to the backup store.
 	holderTimeout, storeTimeout, dropAfter, history time.Duration
 	// own is this operator as a holder. Its file is beside the replica's directory, so that it stays if only that is put back.
-	own    *holder.Holder
-	chains chains
-	packer packer
+	own       *holder.Holder
+	chains    chains
+	packer    packer
+	authority *pki.Authority
 	// conditional says whether the backup store can be sealed.
 	conditional func() (bool, error)
 	// tookOver is set from a takeover until its run of etcd begins.
@@ -130,6 +131,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	if s.conditional = cfg.conditional; s.conditional == nil {
 		s.conditional = cfg.Backups.Conditional
 	}
+	s.authority = cfg.Authority
 	if s.packer, err = newPacker(cfg.Authority); err != nil {
 		return nil, err
 	}

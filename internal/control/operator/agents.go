@@ -107,8 +107,11 @@ func (o *Operator) sign(ctx context.Context, request api.SignRequest) (pki.Signe
 	if err != nil {
 		return pki.Signed{}, err
 	}
-	record, _ := o.store.Peek(request.Volume.Cluster())
-	authority := o.Authority.AskedBy(caller).After(o.lostFleetFor(ctx, record.Cluster), record.Predecessor)
+	lost, predecessor, err := o.store.Predecessor(uid)
+	if err != nil {
+		return pki.Signed{}, err
+	}
+	authority := o.Authority.AskedBy(caller).After(lost, predecessor)
 	return authority.Sign(request.PublicKey, pki.MemberOf(request.Volume.Cluster(), uid), append(rpc.CallerHosts(ctx), gateway)...)
 }
 

@@ -128,8 +128,6 @@ type State struct {
 	Sighted Sighted `json:"sighted,omitzero"`
 	// Inherited is set while the record only stands for a cluster that another fleet left in the backup store.
 	Inherited bool `json:"inherited,omitzero"`
-	// Predecessor is the UID that it had there, if its clients keep their certificates.
-	Predecessor ClusterUID `json:"predecessor,omitzero"`
 	// Pause stops all work on the cluster.
 	Pause *Pause `json:"pause,omitempty"`
 	Recovery
@@ -291,8 +289,6 @@ type Settings struct {
 	MarkedStores []string `json:"markedStores,omitempty"`
 	// DoubtedStores are those of which a rebuild could not tell that. Such a place is marked only once it shows a cluster.
 	DoubtedStores []string `json:"doubtedStores,omitzero"`
-	// LostFleet is the last whose authority was given to a restore.
-	LostFleet *LostFleet `json:"lostFleet,omitzero"`
 }
 
 // Identity returns what the member's volume must say of itself.

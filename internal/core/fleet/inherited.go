@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -38,4 +39,9 @@ func (c *Cluster) Succeed(uid ClusterUID) { c.UID, c.Inherited = uid, false }
 type LostFleet struct {
 	Authority []byte `json:"authority"`
 	Voucher   []byte `json:"voucher"`
+}
+
+// AlsoRevoke adds identities that were revoked elsewhere.
+func (s *Settings) AlsoRevoke(more []string) {
+	s.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Revoked, more))))
 }

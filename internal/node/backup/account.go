@@ -45,6 +45,22 @@ func (s *Store) NoteSuccession(ctx context.Context, c Cluster, end fleet.Positio
 	return s.writeIfMarked(ctx, Cluster{c.Name, by}.keyWith(fmt.Sprintf(succeedsName, uint64(end.Term), uint64(end.Index), c.UID)), []byte(c.UID+"\n"))
 }
 
+// Predecessor returns the cluster that NoteSuccession gave for one, if any.
+func (s *Store) Predecessor(ctx context.Context, c Cluster) (fleet.ClusterUID, error) {
+	objects, err := s.objects(ctx, c.keyWith("."))
+	for key := range objects {
+		if of, _, is := parseSuccession(strings.TrimPrefix(key, c.keyWith(""))); is {
+			return of, nil
+		}
+	}
+	return "", err
+}
+
+func parseSuccession(suffix string) (of fleet.ClusterUID, end fleet.Position, _ bool) {
+	_, err := fmt.Sscanf(suffix, succeedsName, &end.Term, &end.Index, &of)
+	return of, end, err == nil
+}
+
 // Account is what the store has been told of a cluster.
 type Account struct {
 	Cluster
@@ -78,9 +94,7 @@ func (s *Store) Account(ctx context.Context, c Cluster) (_ Account, unread error
 	}
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
 		suffix := strings.TrimPrefix(key, c.keyWith(""))
-		var end fleet.Position
-		var of fleet.ClusterUID
-		if _, err := fmt.Sscanf(suffix, succeedsName, &end.Term, &end.Index, &of); err == nil {
+		if of, end, is := parseSuccession(suffix); is {
 			a.succeeds[of] = end
 		}
 		if a.Erased = a.Erased || suffix == erasedSuffix; !copyName.MatchString(suffix) {

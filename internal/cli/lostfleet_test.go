@@ -110,3 +110,10 @@ func TestALostFleetsAuthorityLeavesNoNewFieldInTheLedger(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, settings)
 }
+
+func TestARestoreSaysIfTheStoreLacksTheSettings(t *testing.T) {
+	o := onCall{admintest.Start(t), t}
+	require.NoError(t, o.Backups.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: "u"}, &backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now()}, backup.Contents{}))
+	o.Find(message.Assessment{Summary: message.Summary{Name: "shop"}, Record: fleet.Inherit("u", fleet.Spec{Name: "shop", Members: 3}, 5, fleet.LeaseBound{})})
+	require.Contains(t, o.run(3, "restore", "--all", "--latest", "--accept-data-loss", "--confirm-stopped", "--reason", "lost"), "DEFAULT SETTINGS")
+}

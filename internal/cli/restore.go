@@ -158,7 +158,7 @@ func restoreCommand(g *globals) *cobra.Command {
 				return err
 			}
 			if uid != "" && req.As == "" && req.ConfirmedStopped {
-				if err := holdChosen(ctx, client, req.ClusterRef); err != nil {
+				if err := holdChosen(cmd, client, req.ClusterRef); err != nil {
 					return err
 				}
 			}

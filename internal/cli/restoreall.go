@@ -118,7 +118,7 @@ func (g *globals) restoreAll(cmd *cobra.Command, client *access.Client, req mess
 		err = succeedFleet(ctx, client, authority)
 	}
 	if err == nil {
-		err = holdNames(ctx, client, missing)
+		err = holdNames(cmd, client, missing)
 	}
 	if err != nil {
 		return err
@@ -194,18 +194,19 @@ func succeedFleet(ctx context.Context, client *access.Client, dir string) error 
 }
 
 // holdChosen gives a record to a lost fleet's cluster that has none, as --all does.
-func holdChosen(ctx context.Context, client *access.Client, ref message.ClusterRef) error {
+func holdChosen(cmd *cobra.Command, client *access.Client, ref message.ClusterRef) error {
+	ctx := cmd.Context()
 	if _, err := access.Read(ctx, client, api.GetHistory, ref.Cluster); fleet.ReasonOf(err) != fleet.NotFound {
 		return err
 	}
 	all, err := access.Await(ctx, client, api.ListStored, rpc.None{})
-	return cmp.Or(err, holdNames(ctx, client, slices.DeleteFunc(all, func(c api.Stored) bool {
+	return cmp.Or(err, holdNames(cmd, client, slices.DeleteFunc(all, func(c api.Stored) bool {
 		return c.Name != ref.Cluster || c.UID != ref.UID || c.State != api.StoredMissing && c.State != api.StoredContested
 	})))
 }
 
 // holdNames gives a record to each that has none. It is blocked until it is restored.
-func holdNames(ctx context.Context, client *access.Client, missing []api.Stored) error {
+func holdNames(cmd *cobra.Command, client *access.Client, missing []api.Stored) error {
 	if len(missing) == 0 {
 		return nil
 	}
@@ -213,7 +214,12 @@ func holdNames(ctx context.Context, client *access.Client, missing []api.Stored)
 	for _, c := range missing {
 		specs = append(specs, c.Spec)
 	}
-	_, err := client.Apply(ctx, api.ApplyRequest{Specs: specs})
+	applied, err := client.Apply(cmd.Context(), api.ApplyRequest{Specs: specs})
+	for _, c := range missing {
+		if c.Fleet == "" && slices.Contains(applied.Created, c.Name) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "DEFAULT SETTINGS: the store has no record of %s, so apply your fleet file again.\n", c.Name)
+		}
+	}
 	return err
 }
 

@@ -29,8 +29,14 @@ type toldSpec struct {
 // A replica can't know what the last owner had yet to tell, so it tells each once.
 func (o *Operator) tellSpecs(ctx context.Context) {
 	known := map[fleet.ClusterUID]*toldSpec{}
-	var retry time.Time
+	var retry, ownedSince time.Time
 	every(ctx, specsEvery, func() {
+		if since := o.backups.OwnedSince(); !since.Equal(ownedSince) {
+			ownedSince = since
+			for _, last := range known {
+				last.told = false
+			}
+		}
 		var changed, untold []ledger.Record
 		owned := make(map[fleet.ClusterUID]*toldSpec, len(known))
 		for r := range o.store.Each {

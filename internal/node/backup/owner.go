@@ -37,6 +37,8 @@ type writer struct {
 	ownedAt time.Time
 	// claim is as lastClaim returns it.
 	claim string
+	// since is as OwnedSince returns it.
+	since time.Time
 }
 
 func (w *writer) prefix() string { return operatorsPrefix(w.fleet) + ownerPrefix }
@@ -51,9 +53,26 @@ func (s *Store) WriteAs(id fleet.ID, installation string) {
 }
 
 func (s *Store) owners(ctx context.Context) ([]string, error) {
-	objects, err := s.objects(ctx, s.writer.prefix())
+	w := s.writer
+	objects, err := s.objects(ctx, w.prefix())
+	if own := objects[w.key(ctx)]; own != nil {
+		w.mu.Lock()
+		w.since = own.ModTime
+		w.mu.Unlock()
+	}
 	// The simulated store also lists the file of an upload that is under way.
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(objects)), func(key string) bool { return !strings.HasSuffix(key, ownerSuffix) }), err
+}
+
+// OwnedSince is when this installation's name was stored, as last listed. It changes after a claim, and after the store was
+// emptied. What was stored only once must then be stored again.
+func (s *Store) OwnedSince() (never time.Time) {
+	if s.writer == nil {
+		return never
+	}
+	s.writer.mu.Lock()
+	defer s.writer.mu.Unlock()
+	return s.writer.since
 }
 
 // checkOwner lets anyone write a part that has no owner, as one of an earlier release has none.

@@ -26,7 +26,9 @@ func (s *Store) RevokedClients(ctx context.Context, id fleet.ID) (revoked []stri
 
 // NoteRevokedClients adds those among some identities that the store lacks.
 func (s *Store) NoteRevokedClients(ctx context.Context, id fleet.ID, revoked []string) error {
-	if len(revoked) == 0 && s.listsRevoked.Load() {
+	since, last := s.OwnedSince(), s.listsRevoked.Load()
+	lists := last != nil && last.Equal(since)
+	if len(revoked) == 0 && lists {
 		return nil
 	}
 	noted, err := s.RevokedClients(ctx, id)
@@ -35,9 +37,11 @@ func (s *Store) NoteRevokedClients(ctx context.Context, id fleet.ID, revoked []s
 			err = s.writeIfMarked(ctx, revokedPrefix(id)+key, []byte("The client's key of this name was revoked.\n"))
 		}
 	}
-	if err == nil && !s.listsRevoked.Load() {
+	if err == nil && !lists {
 		err = s.writeIfMarked(ctx, RevokedKey(id), []byte("The folder revoked/ has each client's key that this fleet has revoked.\n"))
-		s.listsRevoked.Store(err == nil)
+		if err == nil {
+			s.listsRevoked.Store(&since)
+		}
 	}
 	return err
 }

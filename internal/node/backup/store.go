@@ -40,8 +40,8 @@ type Store struct {
 	operators Operators
 	// names is what Names last read.
 	names atomic.Value
-	// listsRevoked is set once this process has written RevokedKey.
-	listsRevoked atomic.Bool
+	// listsRevoked is what OwnedSince was when this process last wrote RevokedKey.
+	listsRevoked atomic.Pointer[time.Time]
 	// conditions is what CheckConditions last found.
 	conditions atomic.Pointer[verdict]
 	// stallLimit replaces the constant, if it is set.

@@ -12,4 +12,4 @@
 
 **What remains.** No recovery waits for the store. So a member that joins before then refuses the old clients, until it is replaced.
 
-**Tests.** `acceptance` `TestARebuiltLedgerStillAcceptsALostFleetsClients`, and `pki` `TestOnlyALostFleetThatThisOneKeptIsRecalled`.
+**Tests.** `acceptance` `TestARebuiltLedgerStillAcceptsALostFleetsClients`, `ledger` `TestALostFleetThatARebuildCouldNotReadIsRecalledLater`, and `pki` `TestOnlyALostFleetThatThisOneKeptIsRecalled`.

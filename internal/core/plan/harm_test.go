@@ -132,3 +132,17 @@ func TestAnOverrideInAPauseClosesTheGenerationOnlyOnceThatEnds(t *testing.T) {
 	require.Equal(t, fleet.Closing, s.Cluster.Phase)
 	require.NotNil(t, s.Cluster.Override)
 }
+
+// If it opened first, it could take writes that the person never saw in the plan.
+func TestAnOverrideInAPauseClosesAGenerationThatHadYetToOpen(t *testing.T) {
+	s := crashingSource(11)
+	s.Volumes[vol(1)].Testimony.Disk.Log = logTo(12).After(12) // so that it can't top the other up
+	s.next()
+	require.Equal(t, fleet.Opening, s.Cluster.Phase)
+	look := Assess(s.Observation, s.memory)
+	_, err := AcceptInPause(&s.Cluster, look, message.OverrideRequest{Cluster: "c", Plan: look.Block.Plan, Reason: "a test", RevokeLeases: new(time.Minute)}, "admin", s.Now)
+	require.NoError(t, err)
+	s.next()
+	require.Equal(t, fleet.Closing, s.Cluster.Phase)
+	require.NotNil(t, s.Cluster.Override)
+}

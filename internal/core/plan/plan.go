@@ -98,10 +98,10 @@ func (p *planner) followPhase(quorum *message.MemberState) {
 	case corrected:
 	case p.Cluster.Phase == fleet.Closing:
 		p.unlessItLapses(func() { p.closing() })
-	case p.Cluster.Phase == fleet.Opening:
-		p.unlessItLapses(func() { p.opening(quorum) })
 	case p.Cluster.Override != nil:
 		p.close("An override was given during a pause")
+	case p.Cluster.Phase == fleet.Opening:
+		p.unlessItLapses(func() { p.opening(quorum) })
 	case p.awaitsChoice():
 		p.disputed(quorum)
 		p.next.DownSince = cmp.Or(p.next.DownSince, p.Outage.Began(p.Now))

@@ -9,7 +9,7 @@
 | An operator's log named the key at which the clusters differ | It printed the whole cause | It points to `adopt status` |
 | `list` said `Healthy` of a copy whose adoption was lost with the ledger | Only the operator that tried to resume it knew | Every operator asks, `list` says `Blocked`, and `explain` gives the command |
 
-A model tester of upgrades also found that a record kept `rebuilt` and `doubted` after its adoption had ended, and operators of ddde32ba stop at those. A rebuild now raises the attempt's number instead, and marks a finished abort as one whose seats may vote. `logins` stays until an aborted copy is deleted, since its clients need them. `TestAnAdoptionThatHasEndedHasOnlyTheFieldsOfTheLastRelease` shows it.
+A model tester of upgrades also found that a record kept `rebuilt` and `doubted` after its adoption had ended, and operators of ddde32ba stop at those. A rebuild now raises the attempt's number instead, and marks a finished abort as one whose seats may vote. A third field, `logins`, stranded every adoption that was under way at a rollback, and now has a key of its own. `TestAnAdoptionThatHasEndedHasOnlyTheFieldsOfTheLastRelease` and `TestAnAdoptionsLoginsAreKeptWhereTheLastReleaseDoesNotRead` show both.
 
 **Cost.** An operator of ddde32ba can't read an encrypted password. One that it stored itself is left as it is. After going back in the middle of an adoption, repeat `adopt start`.
 

@@ -41,6 +41,9 @@ func (s *Store) Adoptions(ctx context.Context, after Version) (all []Adoption, _
 	kvs, err := s.read(ctx, changed)
 	for _, kv := range kvs {
 		r, err := valueOf[adoption.Record](kv)
+		if err == nil && r.NeedsCredentials() {
+			_, err = s.readLogins(ctx, r.Spec.Name, &r)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -60,6 +63,10 @@ func (s *Store) UpdateAdoption(ctx context.Context, name fleet.ClusterName, e fl
 	for range maxSwaps {
 		r, version, err := get[adoption.Record](ctx, s, key)
 		ordered, also := r.Ordered, new(pb.TxnRequest)
+		var logins adoptionLogins
+		if err == nil {
+			logins, err = s.readLogins(ctx, name, &r)
+		}
 		if err == nil {
 			err = change(&r)
 		}
@@ -69,7 +76,12 @@ func (s *Store) UpdateAdoption(ctx context.Context, name fleet.ClusterName, e fl
 		if err != nil {
 			return none, err
 		}
-		version, err = s.swap(ctx, key, version, r, also)
+		beside, err := logins.replace(name, r)
+		if err != nil {
+			return none, err
+		}
+		also.Success = append(also.Success, beside...)
+		version, err = s.swap(ctx, key, version, withoutLogins(r), also)
 		if fleet.ReasonOf(err) != fleet.Mismatch {
 			return Adoption{r, version}, err
 		}

@@ -32,6 +32,7 @@ var fates = map[string]fate{
 	othersPrefix:      keptAsItIs, // it lies under eventsPrefix
 	claimsPrefix:      keptAsItIs, // each ends by itself
 	ticketKey:         keptAsItIs, // a ticket is a revision, and the rebuild's is above them all
+	loginsPrefix:      keptAsItIs, // they count only for the adoption that they name
 	ticketsPrefix:     keptAsItIs,
 
 	placesKey:  dropped, // so that the ledger waits for no place that is gone

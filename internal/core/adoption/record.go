@@ -206,6 +206,9 @@ func (r *Record) Finish(history fleet.Revision) {
 // Forget drops the old cluster's credentials, and notes that no operator has work left.
 func (r *Record) Forget() { r.Source, r.Owner = Source{Endpoints: r.Source.Endpoints}, "" }
 
+// NeedsCredentials reports whether the old cluster may yet be called.
+func (r Record) NeedsCredentials() bool { return r.Stage.Seated() || r.Owner != "" }
+
 // Idle reports whether an operator has nothing to do. c is the record of the cluster of that name, or zero.
 func (r Record) Idle(c fleet.Cluster) bool {
 	return (r.Stage == Adopted || r.Stage == Aborted) && r.Owner == "" && !r.MayBeShut(c) && (!r.abortInDoubt() || !r.Has(c))

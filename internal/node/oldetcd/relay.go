@@ -186,7 +186,13 @@ type anyReply = pb.CompactionResponse
 // Unary passes a single call on. A read that the cutover interrupts gets ErrOpened, and so is answered after all.
 func (r *Relay) Unary(ctx context.Context, method string, req any, changes bool) (any, error) {
 	makeLinearizable(req)
-	reply := new(anyReply)
+	var reply any = new(anyReply)
+	if txn, ok := req.(*pb.TxnRequest); ok && len(txn.Success)+len(txn.Failure) == 0 {
+		// etcd takes one with no operation for serializable. One with an empty one inside goes through the log, and needs no further right.
+		nothing, result := []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: new(pb.TxnRequest)}}}, new(pb.TxnResponse)
+		req, reply = &pb.TxnRequest{Compare: txn.Compare, Success: nothing, Failure: nothing}, result
+		defer func() { result.Responses = nil }()
+	}
 	err := r.pass(ctx, single, func() {}, func(ctx context.Context, _ *target, conn *grpc.ClientConn) error {
 		for {
 			// etcd's client ends its watches for good if a login fails as it resumes them.

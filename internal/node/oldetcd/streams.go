@@ -7,7 +7,11 @@ import (
 	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"requorum/internal/core/fleet"
@@ -34,7 +38,12 @@ func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method
 		lastWords()
 		end()
 	})()
-	return r.pass(ctx, stream, lastWords, func(ctx context.Context, to *target, conn *grpc.ClientConn) error {
+	// Unless it is asked for a leader, an old member with no quorum keeps its watches open and silent.
+	unasked := method == pb.Watch_Watch_FullMethodName && len(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey)) == 0
+	err := r.pass(ctx, stream, lastWords, func(ctx context.Context, to *target, conn *grpc.ClientConn) error {
+		if unasked {
+			ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
+		}
 		old, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, unbounded...)
 		if err != nil {
 			return err
@@ -63,6 +72,10 @@ func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method
 			}
 		}
 	})
+	if unasked && errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader) { // after which etcd's client would not resume
+		return status.Error(codes.Unavailable, "requorum: this stream's member of the old cluster has no quorum")
+	}
+	return err
 }
 
 // readRequests ends them with nil.

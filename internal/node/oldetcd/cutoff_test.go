@@ -1,0 +1,70 @@
+package oldetcd
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+
+	"requorum/internal/core/adoption"
+)
+
+// cutOff is an old member that is behind. A comparison holds only by its own state.
+type cutOff struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedWatchServer
+}
+
+func (cutOff) Txn(_ context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return &pb.TxnResponse{Succeeded: txn.IsTxnSerializable(r), Responses: make([]*pb.ResponseOp, len(r.Failure))}, nil
+}
+
+func (cutOff) Watch(stream pb.Watch_WatchServer) error {
+	if len(metadata.ValueFromIncomingContext(stream.Context(), rpctypes.MetadataRequireLeaderKey)) > 0 {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return nil
+}
+
+func relayToCutOff(t *testing.T) (*Relay, context.Context) {
+	old, r := grpc.NewServer(), NewRelay()
+	pb.RegisterKVServer(old, cutOff{})
+	pb.RegisterWatchServer(old, cutOff{})
+	t.Cleanup(r.Open)
+	r.Point(adoption.Source{Endpoints: []string{"http://" + serve(t, old)}}, 0, true)
+	return r, peer.NewContext(t.Context(), new(peer.Peer))
+}
+
+func TestATransactionThatOnlyComparesIsLinearizable(t *testing.T) {
+	r, ctx := relayToCutOff(t)
+	reply, err := r.Unary(ctx, pb.KV_Txn_FullMethodName, &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("owner")}}}, false)
+	require.NoError(t, err)
+	require.False(t, reply.(*pb.TxnResponse).Succeeded)
+	require.Empty(t, reply.(*pb.TxnResponse).Responses)
+}
+
+type idleClient struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (c idleClient) Context() context.Context { return c.ctx }
+
+func (c idleClient) RecvMsg(any) error {
+	<-c.ctx.Done()
+	return c.ctx.Err()
+}
+
+func TestEveryWatchLeavesAnOldMemberWithNoQuorum(t *testing.T) {
+	r, ctx := relayToCutOff(t)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.ErrorContains(t, r.Stream(ctx, idleClient{ctx: ctx}, pb.Watch_Watch_FullMethodName, nil), "has no quorum")
+	}, adoption.Patience, againAfter)
+}

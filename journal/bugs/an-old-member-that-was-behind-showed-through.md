@@ -10,6 +10,6 @@
 
 **Cost.** Such a comparison takes as long as a write. A watch that is opened during an election of the old cluster must be opened again, as etcd's Go client does.
 
-**What remains.** Stock etcd lists leases from one member's memory, so until the cutover that list can be stale.
+**The list of leases** was stale too, since stock etcd gives it from memory. The relay now takes it only from a member that has just applied an entry, which costs a few writes.
 
-**Tests.** `oldetcd` `TestATransactionThatOnlyComparesIsLinearizable` and `TestEveryWatchLeavesAnOldMemberWithNoQuorum`.
+**Tests.** `oldetcd` `TestATransactionThatOnlyComparesIsLinearizable`, `TestTheListOfLeasesIsLinearizable` and `TestEveryWatchLeavesAnOldMemberWithNoQuorum`.

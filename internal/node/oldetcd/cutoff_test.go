@@ -2,6 +2,7 @@ package oldetcd
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -48,6 +49,39 @@ func TestATransactionThatOnlyComparesIsLinearizable(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, reply.(*pb.TxnResponse).Succeeded)
 	require.Empty(t, reply.(*pb.TxnResponse).Responses)
+}
+
+// unaware learns of a lease only when it next applies an entry.
+type unaware struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedLeaseServer
+	id     uint64
+	leases atomic.Int32
+}
+
+func (l *unaware) Txn(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error) {
+	l.leases.Store(1)
+	return &pb.TxnResponse{Header: &pb.ResponseHeader{MemberId: l.id}}, nil
+}
+
+func (l *unaware) LeaseLeases(context.Context, *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+	return &pb.LeaseLeasesResponse{Header: &pb.ResponseHeader{MemberId: l.id}, Leases: make([]*pb.LeaseStatus, l.leases.Load())}, nil
+}
+
+func TestTheListOfLeasesIsLinearizable(t *testing.T) {
+	var source adoption.Source
+	for id := range uint64(2) {
+		old, member := grpc.NewServer(), &unaware{id: id}
+		pb.RegisterKVServer(old, member)
+		pb.RegisterLeaseServer(old, member)
+		source.Endpoints = append(source.Endpoints, "http://"+serve(t, old))
+	}
+	r := NewRelay()
+	defer r.Open()
+	r.Point(source, 0, true)
+	reply, err := r.Unary(peer.NewContext(t.Context(), new(peer.Peer)), pb.Lease_LeaseLeases_FullMethodName, new(pb.LeaseLeasesRequest), false)
+	require.NoError(t, err)
+	require.Len(t, reply.(*pb.LeaseLeasesResponse).Leases, 1)
 }
 
 type idleClient struct {

@@ -188,12 +188,15 @@ func (r *Relay) Unary(ctx context.Context, method string, req any, changes bool)
 	makeLinearizable(req)
 	var reply any = new(anyReply)
 	if txn, ok := req.(*pb.TxnRequest); ok && len(txn.Success)+len(txn.Failure) == 0 {
-		// etcd takes one with no operation for serializable. One with an empty one inside goes through the log, and needs no further right.
-		nothing, result := []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: new(pb.TxnRequest)}}}, new(pb.TxnResponse)
-		req, reply = &pb.TxnRequest{Compare: txn.Compare, Success: nothing, Failure: nothing}, result
+		result := new(pb.TxnResponse)
+		req, reply = throughTheLog(txn.Compare), result // etcd takes one with no operation for serializable
 		defer func() { result.Responses = nil }()
 	}
-	err := r.pass(ctx, single, func() {}, func(ctx context.Context, _ *target, conn *grpc.ClientConn) error {
+	err := r.pass(ctx, single, func() {}, func(ctx context.Context, _ *target, conn *grpc.ClientConn) (err error) {
+		if method == pb.Lease_LeaseLeases_FullMethodName {
+			reply, err = listLeases(ctx, conn)
+			return err
+		}
 		for {
 			// etcd's client ends its watches for good if a login fails as it resumes them.
 			err := conn.Invoke(ctx, method, req, reply, unbounded...)

@@ -17,7 +17,8 @@ import (
 // maxNamed bounds the places that a sentence lists.
 const maxNamed = 6
 
-func (s *Server) status(_ context.Context, req api.StatusRequest) (api.Status, error) {
+func (s *Server) status(ctx context.Context, req api.StatusRequest) (api.Status, error) {
+	s.catchUp(ctx)
 	view, err := s.withExpired(s.overview())
 	if err != nil {
 		return api.Status{}, err

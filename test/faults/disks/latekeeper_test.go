@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
@@ -45,8 +44,7 @@ func TestAKeeperThatReturnsTooLateRaisesAnIncidentAndGivesUpItsWrite(t *testing.
 		outcome = errors.Join(d.Fleet.Revive(ctx, string(cut.behind.Machine)), d.Fleet.Revive(ctx, string(cut.undone.Machine)))
 		cut.wake()
 		outcome = errors.Join(outcome, until(func(c fleet.Cluster) bool { return c.Opened > 1 }), d.Fleet.Revive(ctx, drill.All), until(fleet.Cluster.HasUnsalvaged))
-		// Any operator may give the status, from a replica that has yet to apply that record.
-		outcome = errors.Join(outcome, until(func(fleet.Cluster) bool { during = run("status"); return strings.Contains(during, "MISSED") }))
+		during = run("status")
 		printed = run("salvage", only)
 		outcome = errors.Join(outcome, until(func(c fleet.Cluster) bool { return !c.HasUnsalvaged() }))
 		after = run("salvage", only)

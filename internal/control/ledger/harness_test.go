@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -60,7 +62,8 @@ func newBed(t testing.TB, replicas int) *bed {
 	for _, cfg := range b.configs {
 		require.NoError(t, Create(cfg.Dir, fleet.OperatorID(cfg.Credentials.Identity.Name), operators))
 	}
-	t.Cleanup(func() { b.stop(b.all()...) })
+	// A condition that has timed out may still be looking at the stores.
+	t.Cleanup(func() { (&bed{stores: slices.Clone(b.stores)}).stop(b.all()...) })
 	return b
 }
 
@@ -137,9 +140,23 @@ func newRecord(name string) Record {
 	return Record{Cluster: fleet.NewCluster(fleet.ClusterUID("uid-"+name), fleet.Spec{Name: fleet.ClusterName(name), Members: 3})}
 }
 
-func (b *bed) put(replica int, name string) Record {
+// answered repeats a call that times out, since on a starved machine an election or a takeover can outlast one.
+func answered(call func(again bool) error) error {
+	deadline, err := time.Now().Add(patience), call(false)
+	for errors.Is(err, context.DeadlineExceeded) && time.Now().Before(deadline) {
+		err = call(true)
+	}
+	return err
+}
+
+func (b *bed) put(replica int, name string) (r Record) {
 	b.t.Helper()
-	r, err := b.stores[replica].Put(b.t.Context(), newRecord(name), nil)
-	require.NoError(b.t, err)
+	require.NoError(b.t, answered(func(again bool) (err error) {
+		r, err = b.stores[replica].Put(b.t.Context(), newRecord(name), nil)
+		if again && fleet.ReasonOf(err) == fleet.Mismatch { // an earlier try took effect
+			r, err = b.stores[replica].Get(b.t.Context(), fleet.ClusterName(name))
+		}
+		return err
+	}))
 	return r
 }

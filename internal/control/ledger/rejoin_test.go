@@ -90,7 +90,7 @@ func (b *bed) holds(names ...string) {
 	b.t.Helper()
 	for i, s := range b.stores {
 		for _, name := range names {
-			_, err := s.Get(b.t.Context(), fleet.ClusterName(name))
+			err := answered(func(bool) error { _, err := s.Get(b.t.Context(), fleet.ClusterName(name)); return err })
 			require.NoError(b.t, err, "op%d lacks %s", i, name)
 		}
 	}

@@ -104,7 +104,7 @@ func (r *rescue) prepare(dirs []string, address string) ([]func() error, error) 
 	}
 	r.Operator, r.Source = home.Operator, string(weight.Source.Volume)
 	seen := slices.Max(append(home.triesFor(home), weight.Source.Member.Generation()))
-	r.Generation = generationAfter(seen, time.Now(), uint32(home.Member))
+	r.Generation = generationAfter(seen, time.Now(), mostOperators+uint32(home.Member)%(seats-mostOperators))
 	return r.steps(home, fleet.Origin{Log: weight.Source.Disk.Log}), nil
 }
 
@@ -125,6 +125,9 @@ func (r *rescue) add(path string) error {
 	d := &r.Disks[len(r.Disks)-1]
 	if d.manifest, err = dir.read(); err == nil {
 		d.disk, err = examine(dir, d.manifest)
+	}
+	if m := d.manifest; fleet.ReasonOf(err) == fleet.Foreign && m.Begins > m.Member.Generation() {
+		return fleet.Refuse(fleet.Busy, "%s was stopped as it took the ledger over, and needs no rescue: start it", m.Operator)
 	}
 	d.Operator, d.seal = d.manifest.Operator, d.manifest.Seal
 	if d.manifest.sealedInVain(r.Disks[0].manifest) {
@@ -254,11 +257,13 @@ func weigh(disks []RescuedDisk) evidence.Weight {
 	return evidence.Weigh(copies, committed)
 }
 
+// Each operator has a seat for its takeovers and rebuilds. A rescue knows no operator's, so it takes one of the rest.
+const seats, mostOperators = 8, 5
+
 // generationAfter numbers a new generation of the ledger. No ledger is there to agree on it, so the
 // clock puts it above any on disks that are out of reach, and the seat keeps two replicas that
 // begin one at the same time apart. The higher then seals the lower when they meet.
 func generationAfter(seen fleet.Generation, now time.Time, seat uint32) fleet.Generation {
-	const seats = 8
 	return max(seen/seats+1, fleet.Generation(max(0, now.Unix()/60)))*seats + fleet.Generation(seat%seats)
 }
 

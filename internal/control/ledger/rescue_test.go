@@ -67,6 +67,35 @@ func TestARescueThatCannotSealOneDiskCanBeRunAgain(t *testing.T) {
 	b.holds("a")
 }
 
+func TestARescueSharesNoGenerationWithATakeover(t *testing.T) {
+	t.Parallel()
+	b := running(t, 3)
+	b.stop(0, 1, 2)
+	rescued, err := Rescue(b.dirs(0, 2), "")
+	require.NoError(t, err)
+	for operator := range uint32(mostOperators) {
+		require.NotEqual(t, generationAfter(rescued.Generation-seats, time.Time{}, operator), rescued.Generation)
+	}
+}
+
+func TestARescueAdvisesNoRebuildAfterATakeoverThatWasKilled(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	a, before := s.put(0, "a"), s.stores[0].replica.notes.get()
+	s.stop(1, 2)
+	s.has(0)
+	s.stop(0)
+	dir := directory(s.configs[0].Dir)
+	after, err := dir.read()
+	require.NoError(t, err)
+	before.Member, before.Begins = fleet.NewMemberID(1, 1), after.Member.Generation()
+	require.NoError(t, dir.write(before))
+	_, err = Rescue(s.dirs(0, 1), "")
+	require.ErrorContains(t, err, "start it")
+	s.start(0)
+	s.has(0, a)
+}
+
 // killRescue begins a rescue, and lets it make all but its last few changes. It reports whether there
 // were that many. Nothing is tidied, as after a kill.
 func killRescue(t *testing.T, dirs []string, short int) bool {

@@ -133,15 +133,20 @@ func TestALedgerThatIsTrulyFullSaysSoAndIsStillRead(t *testing.T) {
 	t.Parallel()
 	b := smallLedger(t)
 	b.put(0, "a")
-	i := 0
-	require.Eventually(t, func() bool {
-		i++
+	saysFull := func() bool {
+		s, _ := b.stores[0].replica.status(t.Context(), rpc.None{})
+		return strings.Contains(s.Why, "at its quota of 4 MiB")
+	}
+	for i, revision, grew := 0, int64(0), time.Now(); i <= 10 || !saysFull(); i++ {
+		require.Less(t, time.Since(grew), patience, "it takes no write, and does not say why")
 		r := newRecord(fmt.Sprint("large-", i))
 		r.Dispute = strings.Repeat("x", 512<<10)
-		_, _ = b.stores[0].Put(t.Context(), r, nil)
-		s, _ := b.stores[0].replica.status(t.Context(), rpc.None{})
-		return i > 10 && strings.Contains(s.Why, "at its quota of 4 MiB")
-	}, patience, 10*time.Millisecond)
+		_, _ = b.stores[0].Put(t.Context(), r, nil) // the write that passes the quota is made, and fails
+		if now := b.stores[0].cache.version(); now > revision {
+			revision, grew = now, time.Now()
+		}
+		require.Less(t, revision, int64(50), "it grows past its quota")
+	}
 	b.stop(0, 1, 2)
 	b.start(0, 1, 2)
 	b.ready(0, 1, 2)

@@ -78,10 +78,15 @@ func (p person) disk(operator string) string {
 	return filepath.Join(p.Fleet.Dir, "operators", operator, "ledger")
 }
 
+// kill stops them together, or the last would take the ledger over. Kills that name no time wait for each other's syncs.
 func (p person) kill(disk sim.Volumes, operators ...string) {
-	var kills errgroup.Group // the last would take the ledger over, if they died in turn
+	var at time.Time
+	if len(operators) > 1 {
+		at = time.Now().Add(time.Millisecond)
+	}
+	var kills errgroup.Group
 	for _, operator := range operators {
-		kills.Go(func() error { return p.Fleet.Kill(p.ctx, operator, disk) })
+		kills.Go(func() error { return p.Fleet.KillAt(p.ctx, operator, disk, at) })
 	}
 	require.NoError(p.t, kills.Wait())
 }

@@ -89,8 +89,8 @@ func (r *replica) startEtcd(dataDir string, db *sums.Guard) (*etcdserver.EtcdSer
 	if err != nil {
 		return nil, err
 	}
-	etcdhooks.ReplaceableRaft(server) // so that no snapshot overtakes a change of membership
 	etcdhooks.GuardLoneReads(server)
+	etcdhooks.ReplaceableRaft(server) // so that no snapshot overtakes a change of membership
 	etcdhooks.RedirectPeers(server, rpc.DialForRaft, rpc.DialForSnapshot, func(address string) string { return rpc.MovesOf(creds).Follow(address) })
 	etcdhooks.EndCallsAtStop(server) // a takeover waits for the stop
 	etcdhooks.Start(server)

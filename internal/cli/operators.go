@@ -63,10 +63,11 @@ func operatorsCommand(g *globals) *cobra.Command {
 				return err
 			}
 			// The operators hear of a move only from the replacement, so a directory that is never started changes nothing.
-			// If none is left to hear it, only this directory can tell later commands and replacements.
+			// If none is left to hear it, only this directory can tell later commands and replacements where to look.
 			moves := rpc.MovesOf(site.Credentials())
 			if !answered {
-				if err := client.Learn(moves); err != nil {
+				plans, err := client.Plan(moves)
+				if err := errors.Join(err, plans.Plan(site.Credentials())); err != nil {
 					return err
 				}
 			}

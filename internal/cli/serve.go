@@ -64,14 +64,21 @@ func serveCommand(g *globals) *cobra.Command {
 
 // runPart runs a part's own command, so that its flags and their defaults are written once.
 func runPart(ctx context.Context, part *cobra.Command, flags ...string) error {
+	if err := parsePart(part, flags); err != nil {
+		return err
+	}
+	part.SetContext(ctx)
+	return part.RunE(part, nil)
+}
+
+func parsePart(part *cobra.Command, flags []string) error {
 	if err := part.ParseFlags(flags); err != nil {
 		return fleet.Refuse(fleet.Invalid, "%v", err)
 	}
 	if extra := part.Flags().Args(); len(extra) > 0 {
 		return fleet.Refuse(fleet.Invalid, "serve takes one directory, and then only flags, not %q", extra[0])
 	}
-	part.SetContext(ctx)
-	return part.RunE(part, nil)
+	return nil
 }
 
 func serveMachine(ctx context.Context, command *cobra.Command, site hosts.Site, p hosts.Part, creds *pki.Credentials, more []string) error {

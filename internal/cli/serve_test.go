@@ -15,6 +15,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -59,11 +60,21 @@ func TestTheAPIFollowsAnOperatorFromHostToHost(t *testing.T) {
 		moves := rpc.MovesOf(creds.Dir)
 		l, err := net.Listen("tcp", moves.Follow(address))
 		require.NoError(t, err)
-		go func() {
-			_ = rpc.Serve(t.Context(), l, creds, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"uid": %q}`, host) }))
-		}()
+		mux := movedOperator(moves)
+		mux.HandleFunc("/api/", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"uid": %q}`, host) })
+		go func() { _ = rpc.Serve(t.Context(), l, creds, mux) }()
 
-		require.NoError(t, commands.Learn(moves))
+		_, err = commands.Plan(moves)
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			command, err := access.Open(portal)
+			if err != nil {
+				return false
+			}
+			defer command.Close()
+			_, err = access.Read(t.Context(), command, api.Ping, rpc.None{})
+			return err == nil && command.Moves()[address].Host == host
+		}, time.Minute, 50*time.Millisecond)
 		later := t.TempDir()
 		_, err = access.Grant(portal, later, string(keys), pki.Identity{Role: pki.Provisioner, Name: "later"})
 		require.NoError(t, err)

@@ -43,13 +43,18 @@ func serveOperator(ctx context.Context, operator *cobra.Command, site hosts.Site
 	for id, address := range p.Operator.Peers {
 		flags = append(flags, "--peers", fmt.Sprint(id, "=", address), "--peer-zones", fmt.Sprint(id, "=", p.Operator.Zones[id]))
 	}
+	if err := parsePart(operator, append(flags, more...)); err != nil {
+		return err
+	}
+	installation := operator.Flag("installation").Value.String()
 	ctx, stop := context.WithCancel(ctx)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer stop()
-		return runPart(ctx, operator, append(flags, more...)...)
+		operator.SetContext(ctx)
+		return operator.RunE(operator, nil)
 	})
-	group.Go(func() error { return publishMoves(ctx, site, p) })
+	group.Go(func() error { return publishMoves(ctx, site, p, installation) })
 	group.Go(func() error { return awaitReplacement(ctx, site, address) })
 	return group.Wait()
 }

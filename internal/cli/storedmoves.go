@@ -6,8 +6,10 @@ import (
 	"maps"
 	"time"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
 	"requorum/internal/platform/hosts"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/beat"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -29,17 +31,23 @@ func withStoreOf(ctx context.Context, p hosts.Part, use func(context.Context, *b
 }
 
 // publishMoves keeps the moves that an operator knows in the store, until ctx ends.
-func publishMoves(ctx context.Context, site hosts.Site, p hosts.Part) error {
+func publishMoves(ctx context.Context, site hosts.Site, p hosts.Part, installation string) error {
 	creds, err := pki.Load(site.Credentials())
 	var published rpc.Moves
 	for err == nil && beat.Next(ctx, time.Second) {
 		moves := rpc.MovesOf(creds.Dir)
-		put := func(ctx context.Context, store *backup.Store) error { return store.PutMoves(ctx, creds.Fleet, moves) }
-		if !maps.Equal(moves, published) && withStoreOf(ctx, p, put) == nil {
+		if !maps.Equal(moves, published) && putMoves(ctx, p, creds.Fleet, installation, moves) == nil {
 			published = moves
 		}
 	}
 	return err
+}
+
+func putMoves(ctx context.Context, p hosts.Part, id fleet.ID, installation string, moves rpc.Moves) error {
+	return withStoreOf(ctx, p, func(ctx context.Context, store *backup.Store) error {
+		store.WriteAs(id, installation)
+		return store.PutMoves(ctx, id, moves)
+	})
 }
 
 // seekOperators returns how a machine or gateway looks for them there.
@@ -49,12 +57,13 @@ func seekOperators(p hosts.Part, creds *pki.Credentials) func(context.Context) {
 		if err != nil {
 			return err
 		}
-		// Any machine can write to the store, so its word must give way to an operator's.
-		known := rpc.MovesOf(creds.Dir)
-		for address, move := range stored {
-			stored[address] = rpc.Move{Host: move.Host, At: min(move.At, known[address].At+1)}
+		// Any machine can write to the store, so its word is only a rumour.
+		client := rpc.NewClient(creds, pki.Operator)
+		defer client.CloseIdleConnections()
+		for _, operator := range p.Operators {
+			api.SeekMoved(ctx, client, operator, creds.Dir, stored)
 		}
-		return stored.Teach(creds.Dir)
+		return nil
 	}
 	return func(ctx context.Context) {
 		if err := withStoreOf(ctx, p, learn); err != nil {

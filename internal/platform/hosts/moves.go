@@ -47,8 +47,11 @@ func FollowMoves(ctx context.Context, client *http.Client, creds *pki.Credential
 	for turn, tick := rand.N(len(operators)), time.Tick(period); ctx.Err() == nil; turn++ {
 		call, cancel := context.WithTimeout(ctx, silentAfter)
 		// One that has moved fails until another has answered.
-		if failures++; api.LearnMoves(call, client, operators[turn%len(operators)], creds.Dir) == nil {
+		operator := operators[turn%len(operators)]
+		if failures++; api.LearnMoves(call, client, operator, creds.Dir) == nil {
 			failures = 0
+		} else {
+			api.SeekMoved(ctx, client, operator, creds.Dir, rpc.PlansOf(creds.Dir))
 		}
 		if cancel(); failures >= len(operators) && lost != nil {
 			lost(ctx)

@@ -214,6 +214,9 @@ func (c *Client) ping(ctx context.Context) <-chan pong {
 			if last := c.last.Load(); last != nil && *last != operator {
 				time.Sleep(headStart)
 			}
+			if !c.located.Load() {
+				api.SeekMoved(ctx, c.http, operator, c.creds.Dir, c.dir.plans())
+			}
 			ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 			defer cancel()
 			_, err := api.Ping.Call(ctx, c.http, operator, rpc.None{})

@@ -91,7 +91,7 @@ func Grant(dir, out, authorityDir string, id pki.Identity) (pki.Dir, error) {
 		return "", err
 	}
 	moves := from.moves()
-	return to.person(id.Role), errors.Join(to.writeOperators(operators, moves), moves.Teach(to.person(id.Role)))
+	return to.person(id.Role), errors.Join(to.writeOperators(operators, moves), moves.Teach(to.person(id.Role)), from.plans().Plan(pki.Dir(to)))
 }
 
 // writeOperators takes their first addresses, and lists their present ones, for callers of the API.

@@ -26,22 +26,18 @@ func (c *Client) Locate(ctx context.Context) {
 // Moves returns the operators' moves, as of the client's last call.
 func (c *Client) Moves() rpc.Moves { return rpc.MovesOf(c.creds.Dir) }
 
-// Learn keeps moves that no operator could tell it of, for each of the person's roles.
-func (c *Client) Learn(moves rpc.Moves) error {
-	for _, role := range personRoles {
-		if err := moves.Teach(c.dir.person(role)); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-	}
-	return c.relist()
+// Plan keeps where replacements may appear that no operator could tell of, and returns all such plans.
+func (c *Client) Plan(moves rpc.Moves) (rpc.Moves, error) {
+	err := moves.Plan(pki.Dir(c.dir))
+	return c.dir.plans(), err
 }
 
-var personRoles = []pki.Role{pki.Admin, pki.Provisioner, pki.Viewer}
+func (d directory) plans() rpc.Moves { return rpc.PlansOf(pki.Dir(d)) }
 
 // moves returns the latest that any of the person's roles has learned.
 func (d directory) moves() rpc.Moves {
 	all := rpc.Moves{}
-	for _, role := range personRoles {
+	for _, role := range []pki.Role{pki.Admin, pki.Provisioner, pki.Viewer} {
 		all.Add(rpc.MovesOf(d.person(role)))
 	}
 	return all

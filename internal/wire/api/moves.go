@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -19,4 +20,14 @@ func LearnMoves(ctx context.Context, client *http.Client, operator string, part 
 		return err
 	}
 	return moves.Teach(part)
+}
+
+// SeekMoved looks for an operator where a rumour has it. The part learns only what an operator there says itself, so a false one does no harm.
+func SeekMoved(ctx context.Context, client *http.Client, operator string, part pki.Dir, rumours rpc.Moves) {
+	const patience = 2 * time.Second
+	if rumour, heard := rumours[operator]; heard && rumour.At > rpc.MovesOf(part)[operator].At {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		_ = LearnMoves(ctx, client, rumours.Follow(operator), part) // nobody may be there
+	}
 }

@@ -23,12 +23,17 @@ type Move struct {
 	At int64 `json:"at"`
 }
 
-func movesFile(of pki.Dir) string { return filepath.Join(string(of), "moves.json") }
+const movesFile, plansFile = "moves.json", "planned-moves.json"
 
 // MovesOf returns those that a part knows. If its file is damaged it knows none, and learns them again.
-func MovesOf(part pki.Dir) Moves {
+func MovesOf(part pki.Dir) Moves { return readMoves(part, movesFile) }
+
+// PlansOf returns moves that were prepared, and may never be made. They say only where to look for an operator.
+func PlansOf(part pki.Dir) Moves { return readMoves(part, plansFile) }
+
+func readMoves(part pki.Dir, file string) Moves {
 	var moves Moves
-	if text, err := os.ReadFile(movesFile(part)); err != nil || json.Unmarshal(text, &moves) != nil || moves == nil {
+	if text, err := os.ReadFile(filepath.Join(string(part), file)); err != nil || json.Unmarshal(text, &moves) != nil || moves == nil {
 		return Moves{}
 	}
 	return moves
@@ -47,18 +52,23 @@ func (m Moves) Add(more Moves) (news bool) {
 var learning sync.Mutex
 
 // Teach gives a part the moves that are later than its own.
-func (m Moves) Teach(part pki.Dir) error {
+func (m Moves) Teach(part pki.Dir) error { return m.addTo(part, movesFile) }
+
+// Plan adds the moves to a part's plans.
+func (m Moves) Plan(part pki.Dir) error { return m.addTo(part, plansFile) }
+
+func (m Moves) addTo(part pki.Dir, file string) error {
 	if len(m) == 0 {
 		return nil
 	}
 	learning.Lock()
 	defer learning.Unlock()
-	known := MovesOf(part)
+	known := readMoves(part, file)
 	if !known.Add(m) {
 		return nil
 	}
 	text, _ := json.Marshal(known) // it has only strings and numbers
-	return durable.WriteFile(movesFile(part), text, 0o644)
+	return durable.WriteFile(filepath.Join(string(part), file), text, 0o644)
 }
 
 // Follow returns the host:port to dial for an address.

@@ -23,7 +23,12 @@ func TestAStartPlacesAVolumeWhosePlacementIsLost(t *testing.T) {
 	}
 	require.NoError(t, os.Remove(dir.Volume(absent.ID)))
 	b.serve("m1")
-	newer := b.create("d.1", "m1")
+	var newer scheduling.Volume
+	require.EventuallyWithT(t, func(t *assert.CollectT) { // the first call may take a connection to the machine's last run
+		var err error
+		newer, err = b.drivers[0].Do(b.Context(), scheduling.Call{Verb: scheduling.Create, Volume: "d.1", Machine: "m1"}, nil)
+		require.NoError(t, err)
+	}, patience, poll)
 	require.Equal(t, first.Address, newer.Address, "the machine no longer knows that the port is taken")
 
 	start := func(t require.TestingT, id fleet.VolumeID) scheduling.Volume {

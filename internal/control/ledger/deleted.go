@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -125,4 +126,24 @@ func (s *Store) WasDeleted(ctx context.Context, name fleet.ClusterName, uid flee
 	}
 	kvs, err := s.read(ctx, oneKey(deletedOf(name)+string(uid)))
 	return len(kvs) > 0, err
+}
+
+// FindDeleted returns the cluster that a log is of, if that WasDeleted and its record is gone.
+func (s *Store) FindDeleted(ctx context.Context, log fleet.LogOwner) (fleet.ClusterUID, error) {
+	kvs, err := s.read(ctx, under(deletedPrefix))
+	if err != nil {
+		return "", err
+	}
+	for _, kv := range kvs {
+		parts := strings.Split(string(kv.Key), "/")
+		name, uid := fleet.ClusterName(parts[len(parts)-2]), fleet.ClusterUID(parts[len(parts)-1])
+		if !log.IsOf(uid, fleet.ShortReach) {
+			continue
+		}
+		if deleted, err := s.WasDeleted(ctx, name, uid); !deleted || err != nil {
+			return "", err
+		}
+		return uid, nil
+	}
+	return "", nil
 }

@@ -32,6 +32,12 @@ func (o *Operator) wasDeleted(ctx context.Context, id fleet.Identity) bool {
 	return err == nil && deleted
 }
 
+func (o *Operator) findDeleted(ctx context.Context, log fleet.LogOwner) (fleet.ClusterUID, error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	return o.store.FindDeleted(ctx, log)
+}
+
 // lives reports whether a cluster is on record, with no order to delete it.
 func (o *Operator) lives(uid fleet.ClusterUID) bool {
 	for r := range o.store.Each {

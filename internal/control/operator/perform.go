@@ -71,6 +71,8 @@ func (w *worker) callStore(ctx context.Context, effect reconcile.Effect) bool {
 			o.peers.fetchFloors(ctx, e.UID)
 			return none{}, nil
 		})
+	case reconcile.FindDeleted:
+		start(ctx, w, e.Call, func(ctx context.Context) (fleet.ClusterUID, error) { return o.findDeleted(ctx, e.Log) })
 	case reconcile.WasDeleted:
 		start(ctx, w, e.Call, func(ctx context.Context) (bool, error) { return o.wasDeleted(ctx, e.Identity), nil })
 	case reconcile.Write:

@@ -37,6 +37,8 @@ type VolumeState struct {
 	// Fault is why the last start or restart was refused: Empty, Damaged, Foreign, RolledBack or
 	// Unchecked. The agent checks again every few seconds, and clears it when it no longer holds.
 	Fault *fleet.Refusal `json:"fault,omitempty"`
+	// LogOwner is set if the manifest is lost or damaged, and the log can be read.
+	LogOwner fleet.LogOwner `json:"logOwner,omitzero"`
 	// Mirrors is all that the manifest and the agent have noted for Identity.
 	Mirrors fleet.MirrorNotes `json:"mirrors,omitzero"`
 	// Floors are all that this agent has heard of for the cluster.

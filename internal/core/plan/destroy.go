@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 
 	"requorum/internal/core/admission"
@@ -13,7 +14,7 @@ import (
 
 // destroy orders the deletion of a volume that is at hand.
 func (p *planner) destroy(v fleet.VolumeID, class admission.Class) {
-	owner := p.Cluster.UID
+	owner := cmp.Or(p.Volumes[v].DeletedLog, p.Cluster.UID)
 	if held := p.Volumes[v].Agent.Identity; held.UID != "" && p.anothers(v) == "" {
 		owner = held.UID
 	}
@@ -39,7 +40,7 @@ func (p *planner) spared(v fleet.VolumeID) string {
 	if why := p.anothers(v); why != "" {
 		return why
 	}
-	if s := p.Volumes[v]; s.atHand() && s.DeleteRefused != nil && s.DeleteRefused.Reason == fleet.Foreign {
+	if s := p.Volumes[v]; s.atHand() && s.DeletedLog == "" && s.DeleteRefused != nil && s.DeleteRefused.Reason == fleet.Foreign {
 		return s.DeleteRefused.Detail
 	}
 	return ""

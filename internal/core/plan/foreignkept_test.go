@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 )
 
@@ -29,4 +30,18 @@ func TestADeletedClustersValuesLeaveAKeptVolumeThatADrainHasMoved(t *testing.T) 
 	require.Empty(t, s.next())
 	s.see(9, func(v *Seen) { v.OwnerDeleted = true })
 	require.Equal(t, []string{"delete c.9 on m5"}, s.next())
+}
+
+func TestAKeptVolumeWithNoManifestGoesWithTheOwnerOfItsLog(t *testing.T) {
+	for _, refusal := range []*fleet.Refusal{nil, fleet.Refuse(fleet.Foreign, "it holds the log of another cluster")} {
+		s := keepingB(t)
+		s.Cluster.Retired[0].Deleting = refusal != nil
+		s.see(9, func(v *Seen) {
+			v.Agent.Identity, v.Agent.Fault, v.DeleteRefused = fleet.Identity{}, fleet.Refuse(fleet.Damaged, "junk"), refusal
+		})
+		require.Empty(t, s.next())
+		s.see(9, func(v *Seen) { v.OwnerDeleted, v.DeletedLog = true, "other" })
+		require.Equal(t, []string{"delete c.9 on m4"}, s.next())
+		require.EqualValues(t, "other", s.order(9).Owner)
+	}
 }

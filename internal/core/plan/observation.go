@@ -136,6 +136,8 @@ type Seen struct {
 	Likeness *Likeness
 	// OwnerDeleted is set if the agent shows the data of another cluster, and a person has deleted that one.
 	OwnerDeleted bool
+	// DeletedLog is that cluster, if the volume has no manifest and only its log names it.
+	DeletedLog fleet.ClusterUID
 	// DeleteRefused is why the agent did not clear the last order to delete the volume.
 	DeleteRefused *fleet.Refusal
 	// Latency and Bytes are the member's, as last reported.

@@ -4,12 +4,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/detect"
-	"requorum/internal/core/fleet"
 	"requorum/internal/lab/known"
 )
 
@@ -21,18 +17,6 @@ func TestAVolumeThatCanMoveLeavesASickPlace(t *testing.T) {
 		result = errors.New("its member is copied anew")
 	}
 	known.Bug{Name: "a-sick-place-keeps-its-volumes", Symptom: "copied anew"}.Always(t, result)
-}
-
-// The agent shows no owner for such a volume, so no look can find that the owner was deleted.
-func TestAKeptVolumeWithNoManifestIsAskedWhoseLogItHolds(t *testing.T) {
-	s := keepingB(t)
-	s.see(9, func(v *Seen) { v.Agent.Identity, v.Agent.Fault = fleet.Identity{}, fleet.Refuse(fleet.Damaged, "junk") })
-	var result error
-	if len(s.after(24*time.Hour)) == 0 {
-		result = errors.New("nothing asks for its owner")
-	}
-	require.True(t, s.Cluster.HasRetired(vol(9)))
-	known.Bug{Name: "deleted-values-stay-with-no-manifest", Symptom: "nothing asks"}.Always(t, result)
 }
 
 // The second voter's volume may have undone the same entries, and its own mirror may never return.

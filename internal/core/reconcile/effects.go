@@ -35,6 +35,11 @@ type (
 		Call[bool]
 		Identity fleet.Identity
 	}
+	// FindDeleted asks which deleted cluster a log is of. The answer is empty if there is none.
+	FindDeleted struct {
+		Call[fleet.ClusterUID]
+		Log fleet.LogOwner
+	}
 	// Write is a compare-and-swap. It is answered with the record as it was stored.
 	Write struct {
 		Call[*Record]

@@ -161,6 +161,16 @@ func (l *look) conclude() {
 func (l *look) askOwners(retired []fleet.Retired) {
 	for i, old := range retired {
 		s := l.seen.Volumes[old.Volume]
+		if (old.Keep || old.Deleting) && l.hasOnlyAnothersLog(s) {
+			l.r.emit(FindDeleted{call(l.r, &l.reads, 0, func(uid fleet.ClusterUID, err error) {
+				if uid != "" && err == nil {
+					s.OwnerDeleted, s.DeletedLog = true, uid
+					l.seen.Volumes[old.Volume] = s
+				}
+				l.askOwners(retired[i+1:])
+			}), s.Agent.LogOwner})
+			return
+		}
 		if s.Agent == nil || s.Agent.Identity.UID == "" || s.Agent.Identity.UID == l.cluster.UID {
 			continue
 		}
@@ -172,6 +182,11 @@ func (l *look) askOwners(retired []fleet.Retired) {
 		return
 	}
 	l.deliver()
+}
+
+// hasOnlyAnothersLog reports whether a volume has no manifest, and a log that does not seem to be this cluster's.
+func (l *look) hasOnlyAnothersLog(s plan.Seen) bool {
+	return s.Agent != nil && s.Agent.LogOwner != fleet.LogOwner{} && !s.Agent.LogOwner.IsOf(l.cluster.UID, fleet.ShortReach)
 }
 
 func (l *look) deliver() {

@@ -126,6 +126,9 @@ func (g *rig) TimeFor(fleet.MachineID) (limit, forAgent time.Duration) {
 
 func (g *rig) Volume(v fleet.VolumeID) scheduling.Volume {
 	m := g.record.Member(v)
+	if m == nil { // a retired one
+		return scheduling.Volume{ID: v, Machine: "a", Status: scheduling.Available}
+	}
 	return scheduling.Volume{ID: v, Machine: m.Machine, Address: m.Address}
 }
 

@@ -102,6 +102,8 @@ func (k *worker) callStore(effect reconcile.Effect) bool {
 		inLedger(k, e.Call, func() (fleet.Floors, bool) { return maps.Clone(w.ledger.floors), true })
 	case reconcile.WasDeleted:
 		inLedger(k, e.Call, func() (deleted, ok bool) { return false, true })
+	case reconcile.FindDeleted:
+		inLedger(k, e.Call, func() (fleet.ClusterUID, bool) { return "", true })
 	case reconcile.Write:
 		p := k.pass
 		inLedger(k, e.Call, func() (*reconcile.Record, bool) { return k.write(p, e.Next) })

@@ -31,15 +31,9 @@ func MayDestroy(m volume.Manifest, log walfile.IDs, order message.VolumeRef) *fl
 	return nil
 }
 
-// logOf reports whether a log is of some generation of a cluster. None is named after its member's ID is issued.
+// logOf reports whether a log is of some generation of a cluster.
 func logOf(uid fleet.ClusterUID, log walfile.IDs) bool {
-	issued := log.Member.Generation()
-	for back := range min(issued, lineageReach) {
-		if uid.EtcdClusterID(issued-back) == log.Cluster {
-			return true
-		}
-	}
-	return false
+	return fleet.LogOwner(log).IsOf(uid, lineageReach)
 }
 
 func (a *agent) clearForDeletion(ctx context.Context, order message.VolumeRef) (rpc.None, error) {

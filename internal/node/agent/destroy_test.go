@@ -37,3 +37,13 @@ func TestAVolumeIsClearedOnlyForItsOwnersDeletion(t *testing.T) {
 	_, err = call(c.machine, api.ClearForDeletion, own)
 	refused(t, fleet.OutOfReach, err)
 }
+
+func TestAVolumeWithNoManifestShowsWhoseLogItHolds(t *testing.T) {
+	c := newWorld(t).newMachine().create("shop")
+	c.write(1)
+	require.Nil(t, c.seal().Fault)
+	require.Zero(t, c.look().LogOwner)
+	require.NoError(t, os.Remove(volume.ManifestPath(c.path())))
+	c.eventually("the log is read", func() bool { return c.look().LogOwner.IsOf(c.id.UID, fleet.ShortReach) })
+	require.False(t, c.look().LogOwner.IsOf("other", fleet.ShortReach))
+}

@@ -19,6 +19,7 @@ import (
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -49,6 +50,8 @@ type view struct {
 	doubted bool
 	// orphaned is set if it has no manifest, and may have a database.
 	orphaned bool
+	// logOwner is read only if it is unnamed.
+	logOwner fleet.LogOwner
 }
 
 // unnamed reports whether the volume is known to have no manifest that says whose it is.
@@ -67,6 +70,11 @@ func (a *agent) glance(s *slot) view {
 	if v.dir != nil && v.unreadable == nil && v.manifest.Equal(volume.Manifest{}) {
 		_, err := os.Stat(etcddir.DatabasePath(volume.DataDir(s.dir)))
 		v.orphaned = !errors.Is(err, fs.ErrNotExist)
+	}
+	if v.unnamed() {
+		if ids, err := walfile.Owner(volume.DataDir(s.dir)); err == nil {
+			v.logOwner = fleet.LogOwner(ids)
+		}
 	}
 	a.locked(func() { v.copy = s.view.copy })
 	v.copy, v.doubted = noteCopy(s.dir, v.copy), volume.Doubted(s.dir)
@@ -177,7 +185,7 @@ func (a *agent) look(ctx context.Context, ref message.VolumeRef) (message.Volume
 		Mounted: v.mounted(), Address: v.address, Fault: v.unreadable, Floors: a.floors.of(cmp.Or(ref.UID, v.manifest.Identity.UID)),
 		Identity: v.manifest.Identity, Starts: v.manifest.Starts, SealedThrough: v.manifest.SealedThrough,
 		Opened: v.copy.of(v.manifest.Identity.UID).opened, Mirrors: v.manifest.Mirrors.Merge(a.notes.of(v.manifest.Identity)),
-		Aside: v.aside,
+		Aside: v.aside, LogOwner: v.logOwner,
 	}
 	if state.Fault == nil && v.orphaned { // it must not pass for blank
 		state.Fault = fleet.Refuse(fleet.Damaged, "volume %s has data, but no manifest to say whose", s.id)

@@ -23,6 +23,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [A source that fails](decisions/a-source-that-fails.md). What to do when the freshest volume crashes etcd.
 - [Detaching a volume from a live member](decisions/forced-detach.md). Taking a volume from a machine that may be alive.
 - [A call is for one volume, from one machine](decisions/namesakes.md). Keeping a late call away from a new cluster of the same name.
+- [Limits of access that stay](decisions/limits-of-access-that-stay.md). What a credential still reaches, and why.
 - [What we assume of etcd, bbolt, gRPC, the file system and S3](decisions/assumptions.md). What the rules rest on, read against the source.
 - [Every irreversible step](decisions/every-irreversible-step.md). What must be known before anything is deleted.
 

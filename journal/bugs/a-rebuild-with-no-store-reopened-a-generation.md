@@ -8,8 +8,10 @@
 
 **Fix.** Two things can replace a generation and leave all its volumes untouched. An override tells the store first, and a recovery from mirrors seals those of a majority. Where only the ledger listed the machines, a cluster is now blocked until both are ruled out.
 
+**Wrong guess.** At first a sealed volume lifted the doubt, as if it showed that the recovery had gone by volumes. A model tester of the fix lost a write through that: a volume that returns after a recovery is sealed too, and a read-only store had not heard of the opening.
+
 **Not chosen.** To treat such a platform as if a machine were always silent. A rebuild in the middle of a recovery would then need an override, though it had read every volume.
 
-**Cost.** On hosts and Kubernetes, a rebuild that can't read the store blocks every cluster until it can. One silent machine had that effect already.
+**Cost.** On hosts and Kubernetes, a rebuild that can't read the store blocks every cluster until it can. One silent machine had that effect already. A cluster whose majority is mirrored needs an override if the ledger was lost between its seals and its next generation.
 
 **Test.** `restate` `TestMachinesThatNothingNamesMayHaveALaterGeneration`. The seeded simulation has a scheduler that lists every volume, so it has no weakened form of this rule.

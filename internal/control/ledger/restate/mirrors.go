@@ -45,9 +45,12 @@ func (r reading) mirrorsUnsealed(t fleet.Testimony) bool {
 	return !r.sighted.SawSeal(t.Identity)
 }
 
-// mirrorsMayHaveSpoken reports whether mirrors alone may have closed the generation, for a majority whose volumes are unsealed.
+// mirrorsMayHaveSpoken reports whether mirrors alone may have closed the generation. A volume's own seal says
+// nothing against that, since one that returns afterwards is sealed too.
 func (r reading) mirrorsMayHaveSpoken() bool {
-	spokenFor := r.countVoters(func(t fleet.Testimony) bool { return !r.mirrorsUnsealed(t) && t.SealedThrough < r.opened })
+	spokenFor := r.countVoters(func(t fleet.Testimony) bool {
+		return len(r.noted[t.Identity.Volume].Waits) > 0 && !r.mirrorsUnsealed(t)
+	})
 	return spokenFor >= fleet.Majority(len(r.voters()))
 }
 

@@ -73,9 +73,15 @@ func TestMachinesThatNothingNamesMayHaveALaterGeneration(t *testing.T) {
 		change  func(*Findings)
 		blocked bool
 	}{
-		"the store is unread":            {func(f *Findings) { f.StoreUnread = true }, true},
-		"a majority's mirrors are gone":  {func(f *Findings) { f.Mirrors = nil }, true},
-		"or sealed":                      {func(f *Findings) { f.Mirrors[0].Sealed, f.Mirrors[1].Sealed = true, true }, true},
+		"the store is unread":           {func(f *Findings) { f.StoreUnread = true }, true},
+		"a majority's mirrors are gone": {func(f *Findings) { f.Mirrors = nil }, true},
+		"or sealed":                     {func(f *Findings) { f.Mirrors[0].Sealed, f.Mirrors[1].Sealed = true, true }, true},
+		"and the volumes were sealed on their return": {func(f *Findings) {
+			f.Mirrors = nil
+			for _, v := range f.Volumes {
+				v.Testimony.SealedThrough = 1
+			}
+		}, true},
 		"one mirror is gone":             {func(f *Findings) { f.Mirrors = f.Mirrors[:1] }, false},
 		"a scheduler lists every volume": {func(f *Findings) { f.Known, f.StoreUnread, f.Mirrors = nil, true, nil }, false},
 	} {

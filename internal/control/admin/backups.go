@@ -34,6 +34,9 @@ func (s *Server) backUp(ctx context.Context, req api.BackUpRequest) (fleet.Backu
 		s.Store.ListChange(ctx, req.Cluster, fmt.Sprintf("took a backup at revision %d", taken.Revision))
 		s.flush(ctx, req.ClusterRef) // the revisions before the snapshot, too
 	}
+	if err == nil && req.KeepAll {
+		err = s.Backups.NoteLastBackup(ctx, backup.Cluster{Name: req.Cluster, UID: req.UID})
+	}
 	return taken, err
 }
 

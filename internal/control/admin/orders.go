@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
@@ -104,8 +105,13 @@ func evict(c *fleet.Cluster, req api.ReplaceRequest, by string) (changed bool, e
 	return true, nil
 }
 
+// delete is also what a caller of release ddde32ba asks for, straight after its last backup. A store that is down holds it up only briefly.
 func (s *Server) delete(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {
-	return s.orderDeletion(ctx, req, false)
+	const follows = 2 * time.Minute
+	brief, cancel := context.WithTimeout(ctx, listingFlushTimeout)
+	defer cancel()
+	backedUp := s.Backups.LastBackupAt(brief, backup.Cluster{Name: req.Cluster, UID: req.UID})
+	return s.orderDeletion(ctx, req, time.Since(backedUp) < follows)
 }
 
 func (s *Server) deleteBackedUp(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {

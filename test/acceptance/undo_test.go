@@ -3,6 +3,7 @@ package acceptance
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -15,7 +16,17 @@ import (
 
 func TestARestoreInPlaceUnderLoadCanBeUndoneWhole(t *testing.T) {
 	t.Parallel()
-	u := up(t, "backups: {url: 'file://"+t.TempDir()+"', every: 720h}\nrebalance: false\nclusters: [{name: shop}]\n")
+	undoUnderLoad(t, true)
+}
+
+func TestARestoreThatNobodyWaitedForCanBeUndoneWhole(t *testing.T) {
+	t.Parallel()
+	undoUnderLoad(t, false)
+}
+
+func undoUnderLoad(t *testing.T, waits bool) {
+	store := t.TempDir()
+	u := up(t, "backups: {url: 'file://"+store+"', every: 720h}\nrebalance: false\nclusters: [{name: shop}]\n")
 	shop := u.client("shop")
 	var first int64
 	u.eventually(func(c *assert.CollectT) {
@@ -40,7 +51,16 @@ func TestARestoreInPlaceUnderLoadCanBeUndoneWhole(t *testing.T) {
 		}
 		done <- acknowledged
 	}()
-	u.run("restore", "shop", "--to-revision", fmt.Sprint(first), "--accept-data-loss", "--reason", "a mistake")
+	restore := []string{"restore", "shop", "--to-revision", fmt.Sprint(first), "--accept-data-loss", "--reason", "a mistake"}
+	if waits {
+		u.run(restore...)
+	} else {
+		u.run(append(restore, "--wait", "0")...)
+		u.eventually(func(c *assert.CollectT) {
+			done, _ := filepath.Glob(filepath.Join(store, "shop", "*.given-up-*")) // the pattern is valid
+			require.NotEmpty(c, done)
+		})
+	}
 	stop()
 
 	var last fleet.Revision

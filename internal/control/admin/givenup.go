@@ -11,6 +11,22 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
+// FinishRestore stores what a cluster's last loss gave up, if that was a restore and its command has not done so.
+func (s *Server) FinishRestore(ctx context.Context, c fleet.Cluster) error {
+	loss := c.Losses[len(c.Losses)-1]
+	certificates, err := s.Store.Certificates(ctx, c.Spec.Name)
+	if loss.Disputed || len(loss.Voters) == 0 || !slices.ContainsFunc(certificates, func(c fleet.Certificate) bool {
+		return c.Case.Opened == loss.Opened && c.Override != nil && c.Override.Restore
+	}) {
+		return err
+	}
+	if done, err := s.Backups.HasGivenUp(ctx, storeOf(c), loss.Opened); done || err != nil {
+		return err
+	}
+	_, err = s.storeGivenUp(ctx, message.ClusterRef{Cluster: c.Spec.Name, UID: c.UID})
+	return err
+}
+
 // storeGivenUp puts the end of the history that the last override gave up in the store. Members acknowledge
 // writes until they are sealed, and only a leader that serves is archived.
 func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none rpc.None, _ error) {
@@ -56,6 +72,8 @@ func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none
 		_, err := api.StoreSealed.Call(ctx, s.Agents, freshest.agent, req)
 		if err == nil && loss.Disputed { // one copy vouches for that snapshot, so the dispute withdraws it
 			return none, fleet.Refuse(fleet.Diverged, "the copies were in dispute, so no snapshot of one is offered")
+		} else if err == nil {
+			_ = s.Backups.NoteGivenUp(ctx, storeOf(record), loss.Opened) // or the work is done once more
 		}
 		if tries--; tries == 0 || fleet.ReasonOf(err) != fleet.Busy {
 			return none, err

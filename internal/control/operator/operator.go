@@ -196,6 +196,7 @@ func Run(ctx context.Context, cfg Config) error {
 	for _, loop := range []func(context.Context){
 		func(ctx context.Context) { people.Sample(ctx, o.glance, o.crew.turns.backlog) },
 		func(ctx context.Context) { o.uploadKept(ctx, people) },
+		func(ctx context.Context) { o.finishRestores(ctx, people) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
 		adoptions.Run,
 		o.hints.run, o.listener.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.mendArchives, o.gatherLateBackups,

@@ -39,12 +39,15 @@ func (s *Server) revoke(ctx context.Context, id pki.Identity) ([]string, error) 
 	if err != nil {
 		return nil, err
 	}
+	untold := s.tellMachines(ctx, id, settings.Revoked)
 	if id.Role == pki.Key {
-		brief, cancel := context.WithTimeout(ctx, listingFlushTimeout)
+		brief, cancel := context.WithTimeout(ctx, flushTimeout)
 		defer cancel()
-		_ = s.Backups.NoteRevokedClients(brief, s.Authority.Fleet(), revoked) // or the operators do once the store is back
+		if err := s.Backups.NoteRevokedClients(brief, s.Authority.Fleet(), settings.Revoked); err != nil && untold == nil {
+			untold = fleet.Refuse(fleet.OutOfReach, "the fleet refuses %s, but the backup store has not saved that, so the restore of a lost site could forget it: run this again when the store is back (%v)", id, err)
+		}
 	}
-	return settings.Revoked, s.tellMachines(ctx, id, settings.Revoked)
+	return settings.Revoked, untold
 }
 
 // tellMachines returns once as many have saved a revocation as a rebuild of the ledger needs.

@@ -3,6 +3,8 @@ package admin_test
 import (
 	"context"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -100,4 +102,14 @@ func TestAnOrderThatIsUnderWayEndsWithItsGiversRevocation(t *testing.T) {
 	require.Equal(t, fleet.Denied, fleet.ReasonOf(<-outcome), "an order about an adoption")
 	require.Error(t, <-reply, "its connection was closed")
 	require.False(t, bed.Record("billing").Deleting)
+}
+
+func TestRevokeSaysIfTheStoreHasNotSavedAClientsKey(t *testing.T) {
+	t.Parallel()
+	bed := admintest.Start(t)
+	keepRevocations(bed)
+	require.NoError(t, os.Remove(filepath.Join(bed.BackupDir, "requorum-store.txt")))
+	require.ErrorContains(t, order(t, bed, api.Revoke, pki.KeyOf([]byte("leaked")))(), "the backup store has not saved")
+	require.NoError(t, bed.Backups.Mark(t.Context()))
+	give(t, bed, api.Revoke, pki.KeyOf([]byte("leaked")))
 }

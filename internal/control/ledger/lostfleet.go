@@ -88,7 +88,7 @@ func RevokedOf(ctx context.Context, own *pki.Authority, store *backup.Store, los
 	if listed, err := store.ListsRevoked(ctx, id); err != nil {
 		return "", nil, err
 	} else if !listed {
-		return "", nil, fleet.Refuse(fleet.Mismatch, "the store does not say which clients the lost fleet had revoked, so all would be let in. Leave out --authority, or if you know that it revoked none, make the file %s in the store", backup.RevokedKey(id))
+		return "", nil, fleet.Refuse(fleet.Mismatch, "the store does not say which clients the lost fleet had revoked, so all would be let in. Leave out --authority, or if you know that it revoked none, write the file %s in the store anew", backup.RevokedKey(id))
 	}
 	theirs, err := store.RevokedClients(ctx, id)
 	since, unread := store.RevokedClients(ctx, own.Fleet())

@@ -30,7 +30,7 @@ func (s *Store) PutLedgerFloor(ctx context.Context, by fleet.OperatorID, f fleet
 	if err != nil {
 		return err
 	}
-	return s.writeIfMarked(ctx, floorKey(f.Fleet, by), text)
+	return s.writeIfMarked(ctx, floorKey(f.Fleet, by), append([]byte(listingFloor), text[1:]...))
 }
 
 // LedgerFloorOwners lists the operators that have a floor here.

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -49,8 +51,22 @@ func (s *Store) NoteRevokedClients(ctx context.Context, id fleet.ID, revoked []s
 // RevokedKey names the object which says that a fleet keeps that list. Release ddde32ba kept none. Only its name counts.
 func RevokedKey(id fleet.ID) string { return operatorsPrefix(id) + "revoked.txt" }
 
-// ListsRevoked reports whether an empty list means that the fleet has revoked no client.
+// listingFloor begins the floor of an operator that keeps the list. Any release passes over that field.
+const listingFloor = `{"listsRevoked":true,`
+
+// ListsRevoked reports whether the list is whole. It may not be if the fleet has since gone back to release ddde32ba, which its floors show.
 func (s *Store) ListsRevoked(ctx context.Context, id fleet.ID) (bool, error) {
-	keys, err := s.operatorsKeys(ctx, id)
-	return slices.Contains(keys, RevokedKey(id)), err
+	objects, err := s.objects(ctx, operatorsPrefix(id))
+	kept := objects[RevokedKey(id)]
+	if err != nil || kept == nil {
+		return false, cmp.Or(err, s.marked(ctx))
+	}
+	for key, object := range objects {
+		if strings.HasSuffix(key, floorSuffix) && object.ModTime.After(kept.ModTime) {
+			if text, err := s.readAll(ctx, key); !bytes.HasPrefix(text, []byte(listingFloor)) {
+				return false, err
+			}
+		}
+	}
+	return true, nil
 }

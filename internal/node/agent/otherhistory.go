@@ -52,6 +52,8 @@ func readStoreEnd(ctx context.Context, store *backup.Store, c backup.Cluster, di
 	err = end.compare(ctx, store, c, dir)
 	if fleet.ReasonOf(err) == fleet.Diverged {
 		_ = store.NoteOtherHistory(ctx, c, end.newest()) // or in the next round
+	} else if err == nil {
+		_ = store.NoteSameHistory(ctx, c) // or before the next snapshot
 	}
 	return end, err
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,27 +58,9 @@ func (s *Store) newestTimed(ctx context.Context, prefix string) (newest string, 
 
 func (w *writer) takeovers() string { return operatorsPrefix(w.fleet) + "taken-over-" }
 
-// noteTakeover keeps when the store was taken from another installation. That time is by the store's own clock, as its
-// objects' are. It is in the name, since a copy of the store gets new ones.
+// noteTakeover says that the store is being taken from another installation.
 func (s *Store) noteTakeover(ctx context.Context, why string) error {
-	key := s.writer.key(ctx)
-	own, err := s.objects(ctx, key)
-	if own[key] == nil {
-		return cmp.Or(err, fmt.Errorf("the store does not show %s, which it took", key))
-	}
-	return s.send(ctx, s.writer.takeovers()+own[key].ModTime.UTC().Format(claimName), strings.NewReader(why), int64(len(why)))
-}
-
-// takenOverAt is zero if the store has had no other owner. It fails while it has one, since a claim may be under way.
-func (s *Store) takenOverAt(ctx context.Context) (never time.Time, _ error) {
-	if err := s.checkOwner(ctx); err != nil || s.writer == nil {
-		return never, err
-	}
-	name, err := s.newestTimed(ctx, s.writer.takeovers())
-	if name == "" {
-		return never, err
-	}
-	return time.Parse(claimName, name)
+	return s.send(ctx, s.writer.takeovers()+time.Now().UTC().Format(claimName), strings.NewReader(why), int64(len(why)))
 }
 
 // checkClaim fails if an agent's store is not the one that its operators last claimed.

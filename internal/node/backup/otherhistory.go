@@ -3,16 +3,15 @@ package backup
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"slices"
-	"strings"
-	"time"
 
 	"requorum/internal/core/fleet"
 )
 
 // A member's log shows whether the store's last entry is of its own history, but only if it reaches back that far. For
 // one that does not, such as a new member's, the store keeps two reasons for doubt: that another member has found the
-// entry to differ, and that it was stored before this installation took the store from another.
+// entry to differ, and that none has found it the same since this installation took the store from another.
 
 func (c Cluster) otherHistoryKey(end fleet.Position) string {
 	return fmt.Sprintf("%sother-history-%x-%x.txt", c.prefix(), uint64(end.Term), uint64(end.Index))
@@ -29,10 +28,15 @@ func (s *Store) NoteOtherHistory(ctx context.Context, c Cluster, end fleet.Posit
 // MayEndOtherHistory reports whether there is such a doubt about the store's last entry. A restore or an override in a
 // later generation ends it, since a person has then said what the cluster goes on from.
 func (s *Store) MayEndOtherHistory(ctx context.Context, c Cluster, end fleet.Position) (bool, error) {
+	if err := s.checkOwner(ctx); err != nil { // a claim may be under way
+		return false, err
+	}
 	noted, err := s.objects(ctx, c.otherHistoryKey(end))
 	doubted := len(noted) > 0
 	if err == nil && !doubted {
-		doubted, err = s.storedByFormerOwner(ctx, c, end)
+		var missing string
+		missing, err = s.missingAgreement(ctx, c)
+		doubted = missing != ""
 	}
 	if err != nil || !doubted {
 		return false, err
@@ -43,21 +47,28 @@ func (s *Store) MayEndOtherHistory(ctx context.Context, c Cluster, end fleet.Pos
 	}), nil
 }
 
-func (s *Store) storedByFormerOwner(ctx context.Context, c Cluster, end fleet.Position) (bool, error) {
-	taken, err := s.takenOverAt(ctx)
-	if err != nil || taken.IsZero() {
-		return false, err
+// NoteSameHistory says that the running cluster goes on from what the store has, if that is yet to be said.
+func (s *Store) NoteSameHistory(ctx context.Context, c Cluster) error {
+	key, err := s.missingAgreement(ctx, c)
+	if key == "" {
+		return err
 	}
-	var stored time.Time
-	segment := c.archiveKeyAt(end)
-	for _, prefix := range []string{segment, strings.TrimPrefix(segment, archiveTop)} {
-		objects, err := s.objects(ctx, prefix)
-		if err != nil {
-			return false, err
-		}
-		for _, object := range objects {
-			stored = slices.MaxFunc([]time.Time{stored, object.ModTime}, time.Time.Compare)
-		}
+	return s.writeIfMarked(ctx, key, []byte("That installation's cluster went on from what the store had when it was taken over.\n"))
+}
+
+// missingAgreement returns the key of that note, if the store was taken over and lacks it. The key names the
+// installation, since the former owner can still write for a minute.
+func (s *Store) missingAgreement(ctx context.Context, c Cluster) (string, error) {
+	if s.writer == nil {
+		return "", nil
 	}
-	return stored.Before(taken), nil
+	takeover, err := s.newestTimed(ctx, s.writer.takeovers())
+	if takeover == "" {
+		return "", err
+	}
+	key := c.keyWith(".agrees-" + url.PathEscape(s.writer.installation(ctx)) + "-" + takeover)
+	if noted, err := s.objects(ctx, key); err != nil || len(noted) > 0 {
+		return "", err
+	}
+	return key, nil
 }

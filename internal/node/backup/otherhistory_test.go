@@ -1,10 +1,7 @@
 package backup
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,15 +30,16 @@ func TestWhatAFormerOwnerStoredIsInDoubt(t *testing.T) {
 	original.WriteAs("fleet", "original")
 	copied.WriteAs("fleet", "copy")
 	require.NoError(t, original.Own(ctx))
-	theirs, earlier := archive(t, original, "u", at(0, 0), at(1, 9), 5), time.Now().Add(-time.Minute)
-	require.NoError(t, os.Chtimes(filepath.Join(dir, theirs.key(Cluster{"shop", "u"})), earlier, earlier))
 	require.NoError(t, original.Claim(ctx, "again"))
-	require.False(t, doubts(t, original, theirs.Last), "it has had one owner")
+	require.False(t, doubts(t, original, at(1, 9)), "it has had one owner")
 
-	_, err := copied.MayEndOtherHistory(ctx, Cluster{"shop", "u"}, theirs.Last)
+	_, err := copied.MayEndOtherHistory(ctx, Cluster{"shop", "u"}, at(1, 9))
 	require.ErrorIs(t, err, ErrNotOwner)
 	require.NoError(t, copied.Claim(ctx, "the original is gone"))
+	original.writer.ownedAt = original.writer.ownedAt.Add(60 * ownerTrusted) // it has yet to notice
+	theirs := archive(t, original, "u", at(0, 0), at(1, 9), 5)
+	require.NoError(t, original.NoteSameHistory(ctx, Cluster{"shop", "u"}))
 	require.True(t, doubts(t, copied, theirs.Last))
-	require.False(t, doubts(t, copied, archive(t, copied, "u", at(1, 9), at(1, 12), 6).Last))
-	require.False(t, doubts(t, copied, putAt(t, copied, Cluster{"shop", "u"}, 1, 15, nil).Applied))
+	require.NoError(t, copied.NoteSameHistory(ctx, Cluster{"shop", "u"}))
+	require.False(t, doubts(t, copied, theirs.Last))
 }

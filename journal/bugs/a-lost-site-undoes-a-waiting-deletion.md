@@ -10,4 +10,6 @@
 
 **Wrong guess.** That it must first wait for the cluster's last writes to be stored. No order undoes a deletion, the store takes those writes either way, and `erase` is refused while the record exists. To wait would have left the bug in just the deletions that wait longest.
 
+**A second half,** which a model tester of that fix found. A rebuild of the ledger did not read that note, so the cluster served again. Its rebuilt record now goes on with the deletion, and still owes any last writes. To take it for gone would have dropped those.
+
 **Test.** `acceptance` `TestALostSiteUndoesNoDeletionThatStillWaits`.

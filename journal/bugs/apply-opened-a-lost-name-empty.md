@@ -9,3 +9,5 @@
 | A cluster that release ddde32ba had restored, and that was then deleted, left its forerunner to be restored unasked | Which came first was judged by their tickets, which two ledgers count apart | It is judged by when they opened | `backup` `TestTwoFleetsTicketsDoNotSayWhichClusterCameFirst` |
 
 **Cost.** `restore --all` exits 3 for a cluster that left only its record, where it had exited 0 with a notice. Its name is blocked until it is deleted and applied again.
+
+**What remains,** as a model tester showed. If the original wrote nothing after such a rehearsal, the name is still freed. Release ddde32ba left the same objects for that as for a true restore and deletion, whose name must be free. The backups stay whole.

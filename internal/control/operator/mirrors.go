@@ -34,7 +34,7 @@ func (o *Operator) judgeMirrors(ctx context.Context, refs []mirror.Ref) ([]mirro
 		if r, exists := o.store.Peek(ref.Of.Volume.Cluster()); exists && r.Mirror(ref.ID) != nil {
 			standings[i] = o.store.JudgeMirror(o.hints.floorsOf, keeper, ref).ArchivedThrough(o.archiving(&r.Cluster).Spares())
 			for _, m := range r.Members {
-				if agent := o.hints.machine(m.Machine).Agent; standings[i].Live && agent != "" {
+				if agent := o.hints.machine(m.Machine).Agent; standings[i].Live && agent != "" && m.Volume != ref.Of.Volume {
 					standings[i].Agents = append(standings[i].Agents, agent)
 				}
 			}

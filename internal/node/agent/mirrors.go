@@ -114,12 +114,3 @@ func (n *notes) ofLocked(id fleet.Identity) fleet.MirrorNotes {
 	}
 	return fleet.MirrorNotes{}
 }
-
-// hasKeeper reports whether a machine keeps a mirror for one of this machine's members of a cluster.
-func (n *notes) hasKeeper(uid fleet.ClusterUID, machine fleet.MachineID) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return slices.ContainsFunc(n.value, func(of noted) bool {
-		return of.Identity.UID == uid && slices.ContainsFunc(of.Notes.Waits, func(l fleet.MirrorLink) bool { return l.Keeper == machine })
-	})
-}

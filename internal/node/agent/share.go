@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
-	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -132,50 +131,22 @@ func (a *agent) tellFloors(ctx context.Context, clusters []fleet.ClusterUID, w h
 	if len(clusters) > maxFollowed {
 		return fleet.Refuse(fleet.Invalid, "one stream has the floors of %d clusters at most, not %d", maxFollowed, len(clusters))
 	}
-	sent := floorsByCluster{}
-	for out, first := json.NewEncoder(w), true; ; first = false {
+	var sent floorsByCluster
+	for out := json.NewEncoder(w); ; {
 		now, news := a.sharer.newest.Load(), floorsByCluster{}
 		for _, uid := range clusters {
-			floors, entitled := a.floorsFor(ctx, uid, now)
-			if first && !entitled {
-				a.askForFellows(uid)
-			}
-			if !maps.Equal(sent[uid], floors) {
-				news[uid] = floors
+			if !maps.Equal(sent[uid], now.floors[uid]) {
+				news[uid] = now.floors[uid]
 			}
 		}
-		// A keeper waits for the first message before it asks the next agent, so that goes even if it is empty.
-		if (first || len(news) > 0) && (out.Encode(news) != nil || http.NewResponseController(w).Flush() != nil) {
+		if len(news) > 0 && (out.Encode(news) != nil || http.NewResponseController(w).Flush() != nil) {
 			panic(http.ErrAbortHandler)
 		}
-		maps.Copy(sent, news)
+		sent = now.floors
 		select {
 		case <-now.replaced:
 		case <-ctx.Done():
 			return nil
-		}
-	}
-}
-
-// floorsFor returns what the caller may hear of a cluster. A keeper is known only to the agent of the member
-// that it mirrors, so that agent gives it the other members' floors too.
-func (a *agent) floorsFor(ctx context.Context, uid fleet.ClusterUID, now *edition) (_ fleet.Floors, entitled bool) {
-	if a.notes.hasKeeper(uid, fleet.MachineID(rpc.Caller(ctx).Name)) {
-		return a.floors.of(uid), true
-	}
-	for _, addr := range a.floors.agents(uid) {
-		if host, _, err := net.SplitHostPort(addr); err == nil && rpc.CallerCertificate(ctx).VerifyHostname(host) == nil {
-			return now.floors[uid], true
-		}
-	}
-	return nil, false
-}
-
-// askForFellows has an operator name a cluster's agents now, so that a new member's need not wait for the next lease.
-func (a *agent) askForFellows(uid fleet.ClusterUID) {
-	for _, id := range a.watched() {
-		if id.UID == uid {
-			a.leases.Soon(id)
 		}
 	}
 }

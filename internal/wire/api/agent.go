@@ -38,7 +38,6 @@ var (
 	Restart = rpc.New[message.Permit, rpc.None]("agent/restart", pki.Operator)
 	// FollowFloors is another agent's stream, read with Open and a json.Decoder. It has the floors of
 	// this machine's members of those clusters, at once and then every second that they change.
-	// It leaves out each cluster of which the caller has neither a member nor a mirror.
 	FollowFloors = rpc.New[[]fleet.ClusterUID, map[fleet.ClusterUID]fleet.Floors]("agent/floors", pki.Agent)
 )
 

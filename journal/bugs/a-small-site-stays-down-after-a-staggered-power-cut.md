@@ -17,7 +17,7 @@ The doubt was right. Zone b's operator could have taken over with a and b, and a
 | Give the store both duties for good | A site with two zones would stop whenever the store and one operator were down |
 | Strike the silent operators from the heirs | They could not go on if the last one died |
 
-**Cost.** If a small site has run on one zone and the store, and the store then fails, the other zone's return helps only with every operator. A dropped zone's duty ends within about ten seconds of the store's failure, and until then there is no takeover. Operators of ddde32ba keep no duty, so a fleet that has one is only as safe against an old disk as that release.
+**Cost.** If a small site has run on one zone and the store, and the store then fails, the other zone's return helps only with every operator. With a zone dropped and another of one machine, a takeover needs the store. The ledger ends that duty within about ten seconds of the store's failure, but not if it has lost its quorum first (`TestTwoZonesOfOneMachineAreTakenOverWithoutTheThirdOrTheStore`). That is the very takeover that the doubt was about, so no rule allows both, and it takes three faults where a power cut is one. A model tester met it with zones of two machines, which gain nothing from that duty, and no longer have it. Operators of ddde32ba keep no duty, so a fleet that has one is only as safe against an old disk as that release.
 
 **What remains.** A duty begins a few seconds after its zone fell silent, so a site with two zones that loses both at once has none (`TestTwoSmallZonesRestartWithOneOff`). Nor does it help while the store is away (`TestAZonesOnlyMachineRestartsWhileAZoneAndTheStoreAreAway`). In both, those that are away could have taken over with the machine that restarted, and all that answers would be the same if it had gone back.
 

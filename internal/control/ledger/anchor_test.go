@@ -11,14 +11,14 @@ import (
 	"requorum/internal/wire/api"
 )
 
-// anchors waits until the store's own note gives it a duty.
+// anchors waits until the store's own note gives it a duty, and has no change of the places under way.
 func (s *site) anchors(replica int, duty place.Duty) {
 	s.t.Helper()
 	store := s.stores[replica]
 	require.Eventually(s.t, func() bool {
 		stored, _ := store.chains.claim(s.t.Context(), api.ClaimRequest{}, false)
 		n, _ := store.packer.readNote(stored.Note)
-		return n.Anchor == place.Anchor{Now: duty, Was: duty}
+		return n.Anchor == place.Anchor{Now: duty, Was: duty} && n.Places.Was == nil
 	}, patience, 10*time.Millisecond)
 }
 

@@ -101,10 +101,13 @@ func passLate(from io.Reader, to io.WriteCloser, delay *atomic.Int64) {
 			_, _ = to.Write(p.data)
 		}
 	}()
-	for err := error(nil); err == nil; {
-		data, n := make([]byte, 16<<10), 0
-		n, err = from.Read(data)
+	for {
+		data := make([]byte, 16<<10)
+		n, err := from.Read(data)
 		pieces <- piece{data[:n], time.Now().Add(time.Duration(delay.Load()))}
+		if err != nil {
+			return
+		}
 	}
 }
 

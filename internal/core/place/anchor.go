@@ -33,14 +33,19 @@ type Anchor struct {
 
 // Duty returns the one that the store should have in a set. It has a price if the store fails, so it is given only where it helps.
 func (s Site) Duty(now Set, gone func(Holder) bool) Duty {
-	small := func(holders []Holder) bool { return holders[0].Machine != "" && half(holders) == 1 }
+	smallest := holdersPerZone
+	for _, holders := range now {
+		if holders[0].Machine != "" {
+			smallest = min(smallest, len(holders))
+		}
+	}
 	left, _ := now.weigh(func(holder Holder) bool { return !gone(holder) })
 	switch {
-	case len(now) != fewest || !slices.Contains(left, Store) || !slices.ContainsFunc(slices.Collect(maps.Values(now)), small):
+	case len(now) != fewest || !slices.Contains(left, Store) || smallest > 2:
 		return NoDuty
 	case len(left) < fewest:
 		return InWrites
-	case slices.ContainsFunc(s.Machines, now.leavesOut):
+	case smallest == 1 && slices.ContainsFunc(s.Machines, now.leavesOut): // a ledger can do without either of two
 		return InTakeovers
 	}
 	return NoDuty

@@ -42,6 +42,8 @@ func TestTheStoreHasADutyOnlyInASmallSiteThatLacksAZone(t *testing.T) {
 		{"a1 b1 c1", "a1 b1", "a1 b1 store", InTakeovers},
 		{"a1 b1 c1", "a1 b1", "a1 b1", NoDuty},
 		{"a1 b1 c1", "a1 b1", "a1 store", InWrites},
+		{"a1 a2 b1 b2 c1", "a1 a2 b1 b2", "a1 a2 b1 b2 store", NoDuty},
+		{"a1 a2 b1 b2 c1", "a1 a2 b1 b2", "a1 a2 store", InWrites},
 		{"a1 a2 a3 b1 b2 b3 c1", "a1 a2 a3 b1 b2 b3", "a1 a2 a3 store", NoDuty},
 	} {
 		gone := func(holder Holder) bool { return repliesOf(c.answering)[holder].Blank() }

@@ -61,3 +61,14 @@ func TestAZonesOnlyMachineRestartsWhileAZoneAndTheStoreAreAway(t *testing.T) {
 	result := goesOn(viewOf("a1 b1 c1"), repliesOf("op0 op1 a1* b1"))
 	known.Bug{Name: "a-restart-needs-a-third-place", Symptom: "the backup store zone a zone c"}.Always(t, result)
 }
+
+func TestTwoZonesOfOneMachineAreTakenOverWithoutTheThirdOrTheStore(t *testing.T) {
+	v := viewOf("a1 b1")
+	duty := siteOf("a1 b1 c1", true).Duty(v.Places.Now, func(Holder) bool { return false })
+	v.Anchor = Anchor{Now: duty, Was: duty}
+	var result error
+	if o := (Claim{Self: "op0", Replies: repliesOf("op0 a1 b1"), Read: func([]byte) (View, bool) { return v, true }}).Judge(); o != nil {
+		result = fmt.Errorf("it waits for %v", o.Unread)
+	}
+	known.Bug{Name: "a-small-sites-takeover-needs-the-store", Symptom: "[the backup store]"}.Always(t, result)
+}

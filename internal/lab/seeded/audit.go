@@ -52,7 +52,7 @@ func (w *world) opened(g fleet.Generation) {
 	case old == nil:
 	case t.override != nil:
 		w.count("recovery by override")
-		if t.announced < g && !t.forgetful {
+		if t.announced < g && !w.afterForgetting("an untold opening") {
 			w.breach("the store has an override's opening first", "it was not told of generation %d", g)
 		}
 		if t.overrode == t.opened() { // or else the person was told that a later one may have
@@ -93,7 +93,6 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 			w.breach("a cluster with a quorum is not forced", "%v leads in plain sight", p.steady)
 		}
 	}
-	w.doomed(p, *d.Record)
 	if d.Record.Opened != was.Opened {
 		w.gaveWay(p)
 		w.gaveWayInDoubt(p)
@@ -104,6 +103,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 	}) {
 		w.decidedUnawares(p)
 	}
+	w.doomed(p, *d.Record)
 	if cert == nil || was.Opened == 0 && cert.Override == nil {
 		return
 	}
@@ -254,7 +254,7 @@ func (w *world) overridden(was, now fleet.Cluster, cert *fleet.Certificate, kept
 			}
 		}
 	}
-	if told.Source == cert.Origin.Source && kept.Position == told.Guaranteed && told.LostEntries > uint64(lost) && len(t.unseen) == 0 && was.Opened == t.opened() {
+	if told.Source == cert.Origin.Source && kept.Position == told.Guaranteed && told.LostEntries > uint64(lost) && was.Opened == t.opened() && !w.inWindow("an overstated loss") {
 		w.breach("the known loss is a lower bound", "%d entries were said to be lost, and %d are", told.LostEntries, lost)
 	}
 	if slices.ContainsFunc(w.processes, func(p *process) bool { return p.id.Generation() == was.Opened && p.leader != 0 }) {
@@ -300,7 +300,7 @@ func (w *world) proposed(leader *process, proposal fleet.Proposal, commit fleet.
 	if !slices.ContainsFunc(w.truth.proposals, func(other fleet.Proposal) bool { return reflect.DeepEqual(other, proposal) }) {
 		w.breach("a membership change is recorded first", "%v is not", proposal.Change)
 	}
-	if logged := leader.entries[len(leader.entries)-1].members; !logged.Equal(proposal.From) && len(w.truth.unseen) == 0 {
+	if logged := leader.entries[len(leader.entries)-1].members; !logged.Equal(proposal.From) && !w.inWindow("a second change of members") {
 		w.breach("one membership change at a time", "%v is for %v, and the log leads to %v", proposal.Change, proposal.From, logged)
 	}
 	if slices.ContainsFunc(proposal.From, func(peer fleet.Peer) bool {
@@ -321,6 +321,9 @@ func (w *world) proposed(leader *process, proposal fleet.Proposal, commit fleet.
 // deleting checks the decision to delete a volume (rules 1 and 6).
 func (w *world) deleting(c fleet.Cluster, v fleet.VolumeID, seenBlank bool) {
 	if d := w.volume(v); d != nil && d.anothers() {
+		if w.excused("a volume was swapped just after its agent's check", d.clearedAt != 0 && w.now-d.clearedAt < time.Second) {
+			return
+		}
 		w.breach("no other cluster's data is destroyed", "%s has some", d.id)
 	}
 	// One that in truth has no data, or only the membership of a source that never ran, may go at any time.
@@ -333,10 +336,10 @@ func (w *world) deleting(c fleet.Cluster, v fleet.VolumeID, seenBlank bool) {
 	}
 	// That rewrite may also end between the look and the order.
 	if d := w.volume(v); c.HasRetired(v) && d != nil && seenBlank && d.ranOn == nil && d.manifest.Starts == 0 && d.manifest.Identity.Volume == v {
-		w.count("unused source deleted as its rewrite ended")
+		w.excused("unused source deleted as its rewrite ended", true)
 		return
 	}
-	if d := w.volume(v); d != nil && !c.Deleting && !w.truth.forgetful && w.unexamined(d) {
+	if d := w.volume(v); d != nil && !c.Deleting && w.unexamined(d) && !w.afterForgetting("an unread deletion") {
 		w.breach("no copy is deleted unseen", "%s was never compared", v)
 	}
 	voters := 0
@@ -359,7 +362,7 @@ func (w *world) deleted(d *disk) {
 	}
 	// A late call of a lost ledger's may delete what the next took for a joiner.
 	peer, member := cmp.Or(w.truth.tips[w.truth.opened()], w.history.root).members.Find(d.member)
-	if c.Member(d.id) != nil && !w.truth.forgetful || w.truth.givenUp[d.id] != 0 || member && !peer.Learner && d.manifest.Identity.Volume == d.id {
+	if c.Member(d.id) != nil && !w.afterForgetting("a joiner's deletion") || w.truth.givenUp[d.id] != 0 || member && !peer.Learner && d.manifest.Identity.Volume == d.id {
 		w.breach("no volume is deleted early", "%s is still needed", d.id)
 	}
 }

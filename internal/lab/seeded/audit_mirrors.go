@@ -56,14 +56,14 @@ func (w *world) started(p *process) {
 
 // acknowledged checks a message as it leaves a member.
 func (w *world) acknowledged(p *process, m *pb.Message) {
-	if m.GetType() != pb.MsgAppResp || m.GetReject() || p.detached || w.truth.forgetful {
+	if m.GetType() != pb.MsgAppResp || m.GetReject() || p.detached {
 		return
 	}
 	for _, on := range w.ledger.record.Mirrors {
 		held := w.truth.mirrored[on.ID]
 		// Raft also acknowledges entries that a later term has replaced in the same save.
 		kept := held.last != nil && (uint64(held.last.Index) >= m.GetIndex() || uint64(held.last.Term) > m.GetTerm())
-		if on.State == fleet.InForce && on.Of == p.id && held.born <= p.born && !kept {
+		if on.State == fleet.InForce && on.Of == p.id && held.born <= p.born && !kept && !w.afterForgetting("a mirror that lacks a promise") {
 			w.breach("a mirror holds all that its member has promised", "%v acknowledges %d without %s", p, m.GetIndex(), on.ID)
 		}
 	}
@@ -119,7 +119,7 @@ func (w *world) mirrorsCounted(p *pass, c fleet.Case, verdict evidence.Verdict) 
 			return nil
 		}
 		commit, tip := held.holding(m.Testimony.Disk.Commit), w.truth.tips[c.Opened]
-		if commit != nil && !tip.holds(commit) && !commit.holds(tip) && len(w.truth.unseen) == 0 && !w.truth.forgetful {
+		if commit != nil && !tip.holds(commit) && !commit.holds(tip) && !w.inWindow("a mirror's false commit") && !w.afterForgetting("a mirror's false commit") {
 			w.breach("a mirror shows only true commits", "%s shows %v", m.ID, commit.Position)
 		}
 		if w.truth.override == nil {

@@ -187,16 +187,16 @@ func (w *world) excuse(takesWrites, last bool) {
 	leaving := filter(c.Members, func(m fleet.Member) bool { return m.Evict != nil && len(w.serving(m)) > 0 })
 	switch {
 	case takesWrites && leader != nil && len(w.fit(leader.machine)) < c.Spec.Members+min(len(leaving), 1):
-		w.end("serving, with too few machines to grow")
+		w.endExcused("serving, with too few machines to grow")
 	case c.Blocked != nil:
 		if len(sources) > 0 {
 			w.stillBlocked(*c.Blocked)
 		}
-		w.end("blocked")
+		w.endExcused("blocked")
 	case c.Phase == fleet.Open && leader != nil && !slices.ContainsFunc(w.memberDisks(), func(d *disk) bool {
 		return d.quick() && !c.Member(d.id).Fresh && (d.on == nil || w.net.joins(d.on.host, leader.host))
 	}):
-		w.end("serving, as slowly as every copy that its leader reaches")
+		w.endExcused("serving, as slowly as every copy that its leader reaches")
 	case last || c.Phase == fleet.Open:
 		w.breach("every wait ends", "it is still %s", describe(c))
 	}

@@ -24,6 +24,9 @@ func (m *machine) clearForDeletion(ref message.VolumeRef) *fleet.Refusal {
 	case fault != nil && fault.Reason == fleet.Unchecked:
 		return fault
 	}
+	if d.clearedAt = m.w.now; d.anothers() {
+		d.clearedAt = 0
+	}
 	return agent.MayDestroy(manifest, walfile.IDs{Cluster: d.cluster, Member: d.member}, ref)
 }
 

@@ -72,6 +72,9 @@ func (f *files) remember() { f.past = append(f.past, f.contents) }
 
 // disk is a volume.
 type disk struct {
+	// clearedAt is when its agent last checked an order to delete it, if it then had no other tenant's data.
+	clearedAt time.Duration
+
 	*files
 	id fleet.VolumeID
 	// on is the machine that it is attached to, or nil.

@@ -399,7 +399,7 @@ func (p *process) crashOnPanic() {
 	switch r := recover().(type) {
 	case nil:
 	case raftPanic:
-		if len(p.w.truth.unseen) == 0 && !p.detached {
+		if !p.w.excused("a detached process's panic", p.detached) && !p.w.inWindow("a panic") {
 			p.w.breach("Raft stays sound", "%v: %s", p, r)
 		}
 		p.w.count("Raft panics")

@@ -75,7 +75,7 @@ func (w *world) tellStore(tell reconcile.TellStore) error {
 func (w *world) lapsed(after fleet.Cluster) {
 	t := &w.truth
 	w.count("override lapsed after its decision")
-	if o := t.override; o != nil && (o.Restore || o.Keep != "") && !t.forgetful {
+	if o := t.override; o != nil && (o.Restore || o.Keep != "") && !w.afterForgetting("a lapsed choice") {
 		w.breach("a person's choice never gives way", "%s did", o.Plan)
 	}
 	doubt := t.overriddenDoubt
@@ -90,8 +90,12 @@ func (w *world) lapsed(after fleet.Cluster) {
 func (w *world) gaveWay(p *pass) {
 	t := &w.truth
 	was := t.yielding
-	if t.yielding = nil; was == nil || t.forgetful || w.net.lossy+w.net.chaotic > 0 || w.disturbed >= p.began {
+	if t.yielding = nil; was == nil || t.tips[was.Opened] == nil {
 		return
+	}
+	excused := func() bool {
+		const what = "an override that stood"
+		return w.afterForgetting(what) || w.excused(what+" through a disturbed look", w.net.lossy+w.net.chaotic > 0 || w.disturbed >= p.began)
 	}
 	var sound []fleet.MemberID
 	var freshest *entry
@@ -115,10 +119,10 @@ func (w *world) gaveWay(p *pass) {
 		}
 	}
 	tip := t.tips[was.Opened]
-	if freshest != nil && freshest.holds(tip) && was.Proposal == nil && withoutMajority(freshest.since(tip.Index-1), sound) == nil {
+	if freshest != nil && freshest.holds(tip) && was.Proposal == nil && withoutMajority(freshest.since(tip.Index-1), sound) == nil && !excused() {
 		w.breach("an override gives way until it opens", "%v are sound and in reach", sound)
 	}
-	if whole := w.mirroredWhole(p, *was); len(whole) > 0 && was.Proposal == nil && withoutMajority(tip.since(tip.Index-1), whole) == nil {
+	if whole := w.mirroredWhole(p, *was); len(whole) > 0 && was.Proposal == nil && withoutMajority(tip.since(tip.Index-1), whole) == nil && !excused() {
 		w.breach("an override gives way until it opens", "the archive and the mirrors of %v have every write", whole)
 	}
 }

@@ -35,7 +35,7 @@ func (w *world) consider(p *pass, block fleet.Block) {
 	switch {
 	case c.Blocked == nil || c.Generation != p.Cluster.Generation || c.Opened != p.Cluster.Opened || c.Override != nil:
 	case block.Source == "" && block.Backup == nil && late:
-		w.end("with nothing left")
+		w.endExcused("with nothing left")
 	case w.person.read != nil:
 		w.giveOverride(plan.Assess(p.Observation, p.decision.Memory))
 	case late || w.mix.hasty && w.chance(0.6):
@@ -128,7 +128,7 @@ func (w *world) stillMeant(p *pass) {
 			continue
 		}
 		// Under the alarm a cluster commits, and serves nobody.
-		if e := tip.at(floor.Commit.Index); e.Position == floor.Commit && !e.alarm && e.number >= w.person.entries && len(w.truth.unseen) == 0 {
+		if e := tip.at(floor.Commit.Index); e.Position == floor.Commit && !e.alarm && e.number >= w.person.entries && !w.inWindow("an override of a cluster that serves") {
 			w.breach("an override lapses once the cluster serves again", "it has committed %v since", e.Position)
 		}
 	}

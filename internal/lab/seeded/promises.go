@@ -81,7 +81,7 @@ func (k *worker) promiseFollows(c fleet.Cluster, step plan.Step) (onArrival func
 		return nil
 	}
 	if left.ID != member.Machine && !k.started[placement{d.id, left.ID}] && (d.manifest.Starts > member.Starts || d.manifest.Identity.Volume != d.id) {
-		w.count("start that only another operator knew of") // it has moved twice, with no quorum to record the first
+		w.excused("start that only another operator knew of", true) // it has moved twice, with no quorum to record the first
 		return nil
 	}
 	id, seen := c.Identity(*member), k.o.machines[left.ID]

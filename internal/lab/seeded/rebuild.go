@@ -305,7 +305,7 @@ func (w *world) restated(c fleet.Cluster) {
 	switch last := t.opened(); {
 	case c.Deleting:
 	case c.Opened < last && w.erased(last):
-		w.end("with every trace of a generation erased")
+		w.endExcused("with every trace of a generation erased")
 	case c.Opened < last:
 		w.breach("a rebuild finds the last generation that opened", "it has %d, and %d opened", c.Opened, last)
 	case c.Opened == last && t.tips[last] != nil && c.History < t.tips[last].history:
@@ -384,12 +384,12 @@ func (w *world) decidedUnawares(p *pass) {
 	if c.Phase == fleet.Closing && slices.ContainsFunc(c.InForce(c.Opened), func(on fleet.Mirror) bool {
 		return m.phase != "" && w.truth.released[on.ID] && p.Volumes[on.Of.Volume].Agent == nil
 	}) {
-		w.end("with an old ledger that lost a release, which no volume in reach showed")
+		w.endExcused("with an old ledger that lost a release, which no volume in reach showed")
 	}
 	noneLeft := !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return w.volume(m.Volume) != nil && w.volume(m.Volume).exists() })
 	fromArchive := p.decision.Certificate != nil && p.decision.Certificate.Origin.FromArchive() && !w.storeShows(c.Opened+1)
 	if (m.generation > c.Generation || m.opened > c.Opened) && !m.shown && (looked || c.Override != nil || c.Opened != 0 && (noneLeft || fromArchive)) {
-		w.end("with an old ledger that no volume in reach showed, from phase " + string(m.phase))
+		w.endExcused("with an old ledger that no volume in reach showed, from phase " + string(m.phase))
 	}
 }
 

@@ -118,7 +118,7 @@ func runSeeds(blow string, from, n uint64) tally {
 	return sum
 }
 
-// check fails if a run broke a promise, and logs what happened in all.
+// check fails if a run broke a promise or too many were excused, and logs what happened in all.
 func (sum tally) check(t *testing.T, blow string) {
 	var report strings.Builder
 	for _, what := range slices.Sorted(maps.Keys(sum.counts)) {
@@ -129,6 +129,9 @@ func (sum tally) check(t *testing.T, blow string) {
 		t.Errorf("seed %d: %v", s, sum.breaches[s])
 	}
 	require.False(t, t.Failed(), "replay one with: go test ./internal/lab/seeded -run TestSeeds -blow %q -seed N", blow)
+	if *first == 1 {
+		require.Empty(t, sum.overused(blow))
+	}
 	if testing.Short() {
 		t.Skip("no promise was broken, but these are too few seeds to expect every fault")
 	}

@@ -130,7 +130,7 @@ func (w *world) answered(p *process, write bool, before seen, e *entry) {
 	// A reply may be held up, if its call came in time and its generation can commit nothing more.
 	case before.generation > g || next != nil && next.overridden && (before.at >= next.at || w.canCommit(p)):
 		w.breach("one generation at a time", "%v answered after a later generation had opened", p)
-	case write && len(e.members.Voters()) == 1 && len(e.parent.members.Voters()) == 1 && e.Term.Generation() == g && !t.forgetful && !w.wasMirrored(e):
+	case write && len(e.members.Voters()) == 1 && len(e.parent.members.Voters()) == 1 && e.Term.Generation() == g && !w.wasMirrored(e) && !w.afterForgetting("a write on one disk"):
 		w.breach("every write is on two disks", "%v alone has %v", p, e.Position)
 	case !t.tips[g].holds(e):
 		w.lost("only what is committed is answered", p.String()+" answered with a stale tail in its place", t.tips[g].at(e.Index), e.firstMissing(t.tips[g]))
@@ -188,9 +188,9 @@ func (w *world) lost(promise, how string, entries ...*entry) {
 		for _, e := range entries {
 			switch from, to := u.from, u.to; {
 			case from.last.holds(e) && (to.last == nil || !to.last.holds(e)):
-				w.end("in rule 7's window: an entry was undone" + floors)
+				w.endExcused("in rule 7's window: an entry was undone" + floors)
 			case (from.term != to.term || from.vote != to.vote) && to.term <= e.Term && e.Term <= from.term && e.Term.Generation() == from.settled().Identity.Generation():
-				w.end("in rule 7's window: a vote was undone" + floors)
+				w.endExcused("in rule 7's window: a vote was undone" + floors)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"time"
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"

@@ -2,6 +2,7 @@ package seeded
 
 import (
 	"slices"
+	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"

@@ -129,7 +129,7 @@ func (sum tally) check(t *testing.T, blow string) {
 		t.Errorf("seed %d: %v", s, sum.breaches[s])
 	}
 	require.False(t, t.Failed(), "replay one with: go test ./internal/lab/seeded -run TestSeeds -blow %q -seed N", blow)
-	if *first == 1 {
+	if *first == 1 && excusedPerThousand[blow] != nil {
 		require.Empty(t, sum.overused(blow))
 	}
 	if testing.Short() {

@@ -2,15 +2,17 @@
 
 **Found by** a model reader of [the first fix](an-override-flipped-an-answered-transaction.md).
 
-**How it showed.** With the leader paused, a follower proposed `Lock`, `Campaign`, `Proclaim` and `LeaseRevoke` again, and told each client that it was refused. An override from that leader could still have carried them out. A put with `prev_kv`, a deletion or a transaction with a read could also name values that its first proposal never met.
+**How it showed.** With the leader paused, a follower proposed `Lock`, `Campaign`, `Proclaim` and `LeaseRevoke` again, and told each client that it was refused. An override from that leader could still have carried them out.
 
-**Cause.** Only puts and transactions were judged, and only by their branches.
+**Cause.** Only puts and transactions were judged.
 
-**Fix.** Every call that changes something is judged. While its first proposal may be in a log, its reply may say that the write was made, and no more. The rule is `gate.InNoLog`.
+**Fix.** Every call that changes something is judged. While its first proposal may be in a log, a refusal is withheld. The rule is `gate.InNoLog`.
 
-**Cost.** More kinds of write get `Unavailable` if they were on their way to a leader that was lost. Plain puts, successful compare-and-swaps, deletions of one key that existed, grants and locks are still only delayed.
+**Cost.** Those calls get `Unavailable` in place of a refusal, if they were on their way to a leader that was lost.
 
-## Why those can't be answered
+**Built and undone.** A put with `prev_kv`, a deletion or a transaction with a read can name values that its first proposal never met, and we withheld those replies too. A model tester showed that every death of a leader then failed such writes, among them the Go client's `Mutex`. They are answered again. The values belong to the history that the override gives up, so such a reply is no worse than a read of them.
+
+## Why a refusal can't be given
 
 Take a leader L, and a follower F that forwards it a write. L logs it after an entry of its own, and is cut off.
 
@@ -21,6 +23,6 @@ All but L are then lost, and a person overrides. L's disk is the same in both ru
 
 The runs differ only if F tells somebody outside the cluster, before it answers, where L's term ended. The ledger could hold that, and an override could cut L's log there. That is not built. It would shorten logs in an override, and the answer would still be withheld while the ledger is down.
 
-**What remains.** After such an override, a write has another revision than its reply named, as does all that follows the guarantee.
+**What remains.** After such an override, a write has another revision than its reply named, and may have replaced other values.
 
 **Tests.** `TestNoKindOfWriteIsRefusedWhileALostLeaderMayHaveLoggedIt`, `TestASecondProposalIsAnsweredOnlyIfTheFirstCanWriteNothingElse`, and two weakened forms of rule 20.

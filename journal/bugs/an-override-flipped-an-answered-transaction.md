@@ -17,6 +17,6 @@
 
 **Cost.** Such a transaction gets `Unavailable` if it was on its way to a leader that was lost, [but not at a hand-over](a-hand-over-failed-conditional-writes.md). Stock etcd gives a time-out for every write in that case.
 
-**What remains.** After such an override a write has another revision than its reply named. [A later fix](a-second-proposal-said-too-much.md) covers other calls, and replies that name values.
+**What remains.** After such an override a write has another revision than its reply named, and may have replaced other values than it read. [A later fix](a-second-proposal-said-too-much.md) covers other calls.
 
 **Test.** `TestASecondProposalIsAnsweredOnlyIfTheFirstCanWriteNothingElse`.

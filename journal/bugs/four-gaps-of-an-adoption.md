@@ -13,6 +13,8 @@ A model tester of upgrades also found that a record kept `rebuilt` and `doubted`
 
 **Cost.** An operator of ddde32ba can't read an encrypted password. One that it stored itself is left as it is. After going back in the middle of an adoption, repeat `adopt start`.
 
+**A mistake.** At first an attempt was handed the encrypted password, so no adoption with a password began. No fleet test gave one, and a model tester found it. `TestAdoptWithAPassword` now does.
+
 **What remains.** The old cluster's TLS keys can stay in the ledger's files. They open nothing in the fleet. If they were encrypted, an operator of ddde32ba could not answer for a seat, and going back during a cutover would leave the old cluster with no quorum.
 
 **Tests.** `TestATicketFromBeforeARebuildChangesNothing`, `TestAnOrderThatIsUnderWayEndsWithItsGiversRevocation`, `TestTheLedgerIsNotGivenThePassword`, `TestTheLogDoesNotSayWhatDiffers` and `TestACopyWhoseAdoptionWasLostIsListedAsBlocked`.

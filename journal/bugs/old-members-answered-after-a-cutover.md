@@ -8,7 +8,7 @@
 
 **Fix.** etcd stops when a peer says that it has been removed, and the seats are peers. A second after the copy has opened, they say so to each old member (`adopter/dismissal.go`). Its data stays. If it is started again it serves no client, since it waits for a quorum first.
 
-**Cost.** `adopt cutover` returns a second later. A supervisor of the old members sees them exit, and no snapshot can be fetched from them afterwards.
+**Cost.** `adopt cutover` returns a second later. A supervisor of the old members sees them exit, and no snapshot can be fetched from them afterwards. If a rebuild of the ledger has lost the record, a repeat of `adopt start` is refused, since nothing shows that it names the same cluster. We first took silence for proof, and a model tester had another, stalled cluster reported as adopted.
 
 ## What remains
 

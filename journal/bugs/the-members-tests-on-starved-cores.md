@@ -11,4 +11,5 @@
 | A log file that should be held was gone | The burst took over the two minutes for which a log with no archive is held | The member is first told that nothing is archived |
 | The push of a lease failed | Its TLS handshake timed out | It is pushed again, as the agent does |
 | A defragmentation with no room gave no error | Most likely the member had called itself bloated before it was full, and had nothing to gain when it was asked | The test asks until it is refused, which never happens if it does defragment |
+| A stream of 6,000 renewals ended with a time-out, once | Not traced. The load was over 400 | It is made again after `Unavailable`, and must still be answered whole within two minutes |
 | A test of an exact refusal can be told that the outcome is unknown. This one was found by reading | An election came between | The tests' clients repeat a call with that one error |

@@ -118,6 +118,22 @@ func TestAdoptWithTLSAndAuth(t *testing.T) {
 	})
 }
 
+func TestAdoptWithAPassword(t *testing.T) {
+	t.Parallel()
+	u := up(t, emptyFleet)
+	old := u.startOld(ownEtcd(t), 1, false)
+	old.enableAuth()
+	u.run(u.adoptStart(old, "--user", "root", "--password-file", u.file("root"))...)
+	u.run("sim", "kill", string(u.adoption(t).Operator)) // the next has only the record
+	u.eventually(func(t *assert.CollectT) { u.mustRun(t, "adopt", "cutover", "shop") })
+	shop := u.dialShop("root")
+	u.eventually(func(t *assert.CollectT) {
+		kept, err := shop.Get(u.t.Context(), "direct")
+		require.NoError(t, err)
+		require.Len(t, kept.Kvs, 1)
+	})
+}
+
 // awaitVotes returns once so many of the fleet's seats vote in the old cluster.
 func (o *oldCluster) awaitVotes(votes int) {
 	require.Eventually(o.u.t, func() bool {

@@ -96,7 +96,11 @@ func TestAdoptionsOnPlainHostsOutliveTheLedger(t *testing.T) {
 	u.run("adopt", "cutover", "caught")
 	u.requireExit(2, "only under a new name", "adopt", "start", "other", "--from", old.urls[0])
 	u.run(u.adoptStart(old)...)
-	require.Contains(t, u.run("adopt", "start", "other", "--from", other.urls[0]), "cut over already")
+	// Its cutover stopped the old member, so nothing shows that this is the cluster which was adopted.
+	u.requireExit(2, "only under a new name", "adopt", "start", "other", "--from", other.urls[0])
+	u.eventually(func(t *assert.CollectT) {
+		require.Equal(t, adoption.Adopted, report[[]api.Adoption](t, u, "adopt", "status", "other")[0].Stage)
+	})
 	u.cutOver(old, m)
 	require.Error(t, other.write())
 }

@@ -104,6 +104,7 @@ func (a *Adopter) refresh(ctx context.Context) error {
 		a.loads, a.through = loads, 0
 	}
 	for _, r := range changed {
+		r.Source.Password = a.decrypted(r.Source.Password)
 		a.note(r)
 		a.through = max(a.through, r.At)
 	}
@@ -116,7 +117,6 @@ func (a *Adopter) note(r ledger.Adoption) {
 		a.records, a.running = map[fleet.ClusterName]ledger.Adoption{}, map[fleet.ClusterName]*attempt{}
 	}
 	if r.At > a.records[r.Spec.Name].At {
-		r.Source.Password = a.decrypted(r.Source.Password)
 		a.records[r.Spec.Name] = r
 	}
 }
@@ -129,6 +129,7 @@ func (a *Adopter) cached(name fleet.ClusterName) ledger.Adoption {
 
 func (a *Adopter) update(ctx context.Context, name fleet.ClusterName, e fleet.Event, change func(*adoption.Record) error) (ledger.Adoption, error) {
 	r, err := a.Store.UpdateAdoption(ctx, name, e, a.inTheClear(change))
+	r.Source.Password = a.decrypted(r.Source.Password)
 	if err == nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()

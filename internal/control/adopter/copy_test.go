@@ -138,7 +138,9 @@ func TestTheLogDoesNotSayWhatDiffers(t *testing.T) {
 func TestTheLedgerIsNotGivenThePassword(t *testing.T) {
 	s := startShop(t, adoption.Record{Stage: adoption.Copying, Source: adoption.Source{Password: "hunter22"}}, api.CopyState{})
 	stored := func() string {
-		require.NoError(t, s.attempt().confirm(t.Context()))
+		r, err := s.update(t.Context(), "shop", fleet.Event{}, func(*adoption.Record) error { return nil })
+		require.NoError(t, err)
+		require.Equal(t, "hunter22", r.Source.Password)
 		require.Equal(t, "hunter22", s.cached("shop").Source.Password)
 		all, err := s.Store.Adoptions(t.Context(), 0)
 		require.NoError(t, err)

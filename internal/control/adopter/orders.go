@@ -105,15 +105,10 @@ func (a *Adopter) start(ctx context.Context, req api.AdoptRequest) (none rpc.Non
 	if err := cmp.Or(err, a.Store.Sync(ctx), a.refresh(ctx)); err != nil {
 		return none, err
 	}
-	if c := a.cluster(name); id == 0 && a.mayBeForgotten(c) {
-		_ = a.remember(ctx, c, true) // or else the name is refused below
-	}
 	was, c := a.cached(name), a.cluster(name)
 	switch {
 	case c.UID == "" || c.Deleting || c.UID == was.UID && (was.Stage.Undecided() || was.Stage.GivenUp()):
 	case c.UID == was.UID && slices.Contains(was.Source.Endpoints, req.Source.Endpoints[0]) && (id == 0 || id == was.OldID):
-		return none, nil
-	case c.UID == was.UID && was.Source.Endpoints[0] == forgottenSource && id == 0: // its cutover stopped the old members
 		return none, nil
 	default:
 		return a.recall(ctx, c, req.Source, id)

@@ -30,7 +30,7 @@ func (s Sent) Lost(t Terms) bool { return s.last != 0 && t.Committed() && t.Appl
 func EndedWhole(led fleet.Position, found fleet.Term) bool { return found == led.Term }
 
 // InNoLog reports whether lost proposals were all sent in terms that ended whole. Otherwise an override may yet apply one,
-// after other entries than its repeat followed. A reply may then say that the write was made, and no more.
+// after other entries than its repeat followed. No reply may then say that something was left unwritten.
 func InNoLog(lost, whole []Sent) bool {
 	return !slices.ContainsFunc(lost, func(s Sent) bool { return !slices.Contains(whole, s) })
 }

@@ -94,7 +94,7 @@ func (p *process) vouchForTerm() {
 	}
 }
 
-// showResult takes every write for one whose reply says what it met. No log may then have its first proposal, for an override to apply.
+// showResult takes every write for one that is refused the second time. No log may then have its first proposal, for an override to apply.
 func (p *process) showResult(a *awaited, e *entry) {
 	if len(a.lost) == 0 || p.w.truth.forgetful || !gate.InNoLog(a.lost, p.w.history.whole) { // a lost ledger may use a term twice
 		return

@@ -50,7 +50,7 @@ func (n *node) sureOfOutcome(handler grpc.UnaryHandler) grpc.UnaryHandler {
 		if len(lost) == 0 {
 			return reply, err
 		}
-		if err != nil || saysMoreThanDone(req, reply) {
+		if txn, ok := req.(*pb.TxnRequest); err != nil || ok && passedOverAWrite(txn, reply.(*pb.TxnResponse)) {
 			ctx, cancel := context.WithTimeout(ctx, livegate.BriefWait)
 			defer cancel()
 			if pace.Poll(ctx, func() (bool, error) { return n.port.whole.cover(lost), nil }) != nil {
@@ -71,28 +71,18 @@ func stepSucceeded(ctx context.Context) {
 	}
 }
 
-// saysMoreThanDone reports whether a reply names values that the write met, or shows that it left something undone.
-func saysMoreThanDone(req, reply any) bool {
-	switch r := req.(type) {
-	case *pb.PutRequest:
-		return r.GetPrevKv()
-	case *pb.DeleteRangeRequest:
-		return r != nil && (r.PrevKv || len(r.RangeEnd) > 0 || reply.(*pb.DeleteRangeResponse).GetDeleted() == 0)
-	case *pb.TxnRequest:
-		result := reply.(*pb.TxnResponse)
-		taken, other := r.GetSuccess(), r.GetFailure()
-		if !result.GetSucceeded() {
-			taken, other = other, taken
-		}
-		for i, op := range taken {
-			if part := result.Responses[i]; op.GetRequestRange() != nil || saysMoreThanDone(op.GetRequestPut(), part.GetResponsePut()) ||
-				saysMoreThanDone(op.GetRequestDeleteRange(), part.GetResponseDeleteRange()) || saysMoreThanDone(op.GetRequestTxn(), part.GetResponseTxn()) {
-				return true
-			}
-		}
-		return slices.ContainsFunc(other, mayWrite)
+// passedOverAWrite reports whether a branch that was not taken has a write, at any depth.
+func passedOverAWrite(txn *pb.TxnRequest, reply *pb.TxnResponse) bool {
+	taken, other := txn.GetSuccess(), txn.GetFailure()
+	if !reply.GetSucceeded() {
+		taken, other = other, taken
 	}
-	return false
+	for i, op := range taken {
+		if passedOverAWrite(op.GetRequestTxn(), reply.Responses[i].GetResponseTxn()) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(other, mayWrite)
 }
 
 func mayWrite(op *pb.RequestOp) bool {

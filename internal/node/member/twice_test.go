@@ -47,11 +47,11 @@ func TestASecondProposalIsAnsweredOnlyIfTheFirstCanWriteNothingElse(t *testing.T
 		"a nested swap that fails":  {req: nested, reply: took(true, took(false, nil)), withheld: true},
 		"a nested swap passed over": {req: nested, reply: took(false, nil), withheld: true},
 
-		"a put that names what it replaced": {req: &pb.PutRequest{PrevKv: true}, reply: new(pb.PutResponse), withheld: true},
-		"a read beside a put":               {req: &pb.TxnRequest{Success: ops{get[0], put[0]}}, reply: took(true, nil), withheld: true},
+		"a put that names what it replaced": {req: &pb.PutRequest{PrevKv: true}, reply: new(pb.PutResponse)},
+		"a read beside a put":               {req: &pb.TxnRequest{Success: ops{get[0], put[0]}}, reply: &pb.TxnResponse{Succeeded: true, Responses: make([]*pb.ResponseOp, 2)}},
 		"a deletion of a key":               {req: new(pb.DeleteRangeRequest), reply: &pb.DeleteRangeResponse{Deleted: 1}},
-		"a deletion of nothing":             {req: new(pb.DeleteRangeRequest), reply: new(pb.DeleteRangeResponse), withheld: true},
-		"a deletion of a range":             {req: &pb.DeleteRangeRequest{RangeEnd: key}, reply: &pb.DeleteRangeResponse{Deleted: 1}, withheld: true},
+		"a deletion of nothing":             {req: new(pb.DeleteRangeRequest), reply: new(pb.DeleteRangeResponse)},
+		"a deletion of a range":             {req: &pb.DeleteRangeRequest{RangeEnd: key}, reply: &pb.DeleteRangeResponse{Deleted: 1}},
 		"a read that is refused":            {req: new(pb.AuthUserGetRequest), err: rpctypes.ErrGRPCUserNotFound},
 	} {
 		for _, handed := range []bool{false, true} {

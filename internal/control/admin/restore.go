@@ -219,7 +219,7 @@ func (s *Server) prepareToLeave(ctx context.Context, req message.RestoreRequest,
 	if quota := cmp.Or(c.Spec.Tuning.QuotaBytes, fleet.DefaultQuotaBytes); !left.KnowsSpec && made.Bytes >= quota {
 		return left, "", fleet.Refuse(fleet.Mismatch, "%s has %d bytes, and would take no write under its quota of %d, which may be an old one: apply a larger quota, and restore it again", req.Cluster, made.Bytes, quota)
 	}
-	if err := s.Store.NotePredecessor(ctx, successor, req.UID); err != nil {
+	if err := s.Store.NotePredecessor(ctx, backup.Cluster{Name: req.Cluster, UID: successor}, req.UID); err != nil {
 		return left, "", err
 	}
 	return left, successor, s.Backups.NoteSuccession(ctx, backup.Cluster{Name: req.Cluster, UID: req.UID}, left.Ending.Last, successor)

@@ -29,6 +29,9 @@ const (
 	predecessorPrefix = "lost/predecessor/"
 )
 
+// predecessorsAtOnce gets through thousands of clusters in seconds.
+const predecessorsAtOnce = 32
+
 type acceptedFleet struct {
 	fleet.LostFleet
 	Ticket fleet.Ticket `json:"ticket"`
@@ -44,11 +47,13 @@ func (s *Store) AcceptLostFleet(ctx context.Context, ticket fleet.Ticket, lost f
 }
 
 // NotePredecessor says whose clients a cluster that is about to be restored takes over, if a lost fleet has been accepted.
-func (s *Store) NotePredecessor(ctx context.Context, of, was fleet.ClusterUID) error {
+func (s *Store) NotePredecessor(ctx context.Context, of backup.Cluster, was fleet.ClusterUID) error {
 	if _, version, err := get[acceptedFleet](ctx, s, lostFleetKey); version == 0 {
 		return err
+	} else if err := s.surveyor.Backups.NoteAccepted(ctx, of, was); err != nil {
+		return err
 	}
-	return update(ctx, s, predecessorPrefix+string(of), func(uid *fleet.ClusterUID) { *uid = was })
+	return update(ctx, s, predecessorPrefix+string(of.UID), func(uid *fleet.ClusterUID) { *uid = was })
 }
 
 // Predecessor returns nothing for a cluster that accepts no other's clients. It needs no quorum, and is as fresh as a cached record.
@@ -79,7 +84,7 @@ func (c *cache) noteLost(events []*mvccpb.Event) {
 	}
 }
 
-// RevokedOf returns a lost fleet's ID, and those of its clients that it or this fleet has revoked.
+// RevokedOf returns a lost fleet's ID, and the clients that it had revoked.
 func RevokedOf(ctx context.Context, own *pki.Authority, store *backup.Store, lost fleet.LostFleet) (fleet.ID, []string, error) {
 	id, err := own.Succeeds(lost)
 	if err != nil {
@@ -90,12 +95,11 @@ func RevokedOf(ctx context.Context, own *pki.Authority, store *backup.Store, los
 	} else if !listed {
 		return "", nil, fleet.Refuse(fleet.Mismatch, "the store does not say which clients the lost fleet had revoked, so all would be let in. Leave out --authority, or if you know that it revoked none, write the file %s in the store anew", backup.RevokedKey(id))
 	}
-	theirs, err := store.RevokedClients(ctx, id)
-	since, unread := store.RevokedClients(ctx, own.Fleet())
-	if err := cmp.Or(err, unread); err != nil {
+	revoked, err := store.RevokedClients(ctx, id)
+	if err != nil {
 		return "", nil, fmt.Errorf("reading which certificates the lost fleet had revoked: %w", err)
 	}
-	return id, append(theirs, since...), nil
+	return id, revoked, nil
 }
 
 // ShareLostFleet gives the backup store the one that the ledger has, or gives it back to a ledger whose rebuild could not read it.
@@ -111,10 +115,29 @@ func (s *Store) ShareLostFleet(ctx context.Context) error {
 		return err
 	}
 	text, err := s.authority.Keep(known.LostFleet)
-	if err != nil {
+	if err := errors.Join(err, s.sharePredecessors(ctx)); err != nil {
 		return err
 	}
 	return s.surveyor.Backups.PutLostFleet(ctx, s.surveyor.Fleet, text)
+}
+
+// sharePredecessors stores all that a recall needs beside the lost fleet itself. That fleet's revocations are this one's by now.
+func (s *Store) sharePredecessors(ctx context.Context) error {
+	if err := s.Sync(ctx); err != nil {
+		return err
+	} else if err := s.surveyor.Backups.NoteRevokedClients(ctx, s.surveyor.Fleet, s.CachedSettings().Revoked); err != nil {
+		return err
+	}
+	writes, ctx := errgroup.WithContext(ctx)
+	writes.SetLimit(predecessorsAtOnce)
+	for _, r := range s.All() {
+		if _, was, _ := s.Predecessor(r.UID); was != "" { // one that can't be read lets nobody in
+			writes.Go(func() error {
+				return s.surveyor.Backups.NoteAccepted(ctx, backup.Cluster{Name: r.Spec.Name, UID: r.UID}, was)
+			})
+		}
+	}
+	return writes.Wait()
 }
 
 // storedLostFleet is zero unless the backup store has one that this fleet has signed.
@@ -165,7 +188,6 @@ func (s *Store) recallForRebuild(ctx context.Context, survey restate.Survey) (wr
 
 // recallLostFleet returns the writes that put back what the ledger lacks, and the revocations that must come with them.
 func (s *Store) recallLostFleet(ctx context.Context, clusters []backup.Cluster) (writes []*pb.RequestOp, revoked []string, _ error) {
-	const atOnce = 32
 	if len(clusters) == 0 {
 		return nil, nil, nil
 	}
@@ -173,9 +195,7 @@ func (s *Store) recallLostFleet(ctx context.Context, clusters []backup.Cluster) 
 	if lost.Voucher == nil {
 		return nil, nil, err
 	}
-	if _, revoked, err = RevokedOf(ctx, s.authority, s.surveyor.Backups, lost); fleet.ReasonOf(err) == fleet.Invalid {
-		return nil, nil, nil // its time is over
-	} else if err != nil {
+	if revoked, err = s.surveyor.Backups.RevokedClients(ctx, s.surveyor.Fleet); err != nil {
 		return nil, nil, err
 	}
 	var mu sync.Mutex
@@ -187,10 +207,10 @@ func (s *Store) recallLostFleet(ctx context.Context, clusters []backup.Cluster) 
 		return err
 	}
 	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(atOnce)
+	reads.SetLimit(predecessorsAtOnce)
 	for _, c := range clusters {
 		reads.Go(func() error {
-			was, err := s.surveyor.Backups.Predecessor(ctx, c)
+			was, err := s.surveyor.Backups.Accepted(ctx, c)
 			if was == "" {
 				return err
 			}

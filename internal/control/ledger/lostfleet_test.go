@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,8 +14,8 @@ import (
 
 func TestALostFleetThatARebuildCouldNotReadIsRecalledLater(t *testing.T) {
 	t.Parallel()
-	b, ctx := newBed(t, 1), t.Context()
-	store, err := backup.Open(ctx, t.TempDir())
+	dir, b, ctx := t.TempDir(), newBed(t, 1), t.Context()
+	store, err := backup.Open(ctx, dir)
 	require.NoError(t, err)
 	require.NoError(t, store.Mark(ctx))
 	old, err := pki.CreateAuthority(t.TempDir())
@@ -26,14 +27,18 @@ func TestALostFleetThatARebuildCouldNotReadIsRecalledLater(t *testing.T) {
 	text, err := b.authority.Keep(lost)
 	require.NoError(t, err)
 	require.NoError(t, store.PutLostFleet(ctx, b.authority.Fleet(), text))
-	require.NoError(t, store.NoteRevokedClients(ctx, old.Fleet(), []string{"key/leaked"}))
-	require.NoError(t, store.NoteSuccession(ctx, backup.Cluster{Name: "shop", UID: "old"}, fleet.Position{}, "new"))
+	require.NoError(t, store.NoteRevokedClients(ctx, b.authority.Fleet(), []string{"key/leaked"}))
+	require.NoError(t, store.NoteSuccession(ctx, backup.Cluster{Name: "bank", UID: "old"}, fleet.Position{}, "closed"))
+	require.NoError(t, store.NoteAccepted(ctx, backup.Cluster{Name: "shop", UID: "new"}, "old"))
 
 	b.configs[0].Backups, b.configs[0].Authority = store, b.authority
 	b.start(0)
 	b.ready(0)
 	_, err = b.stores[0].Put(ctx, Record{Cluster: fleet.NewCluster("new", fleet.Spec{Name: "shop", Members: 3})}, nil)
 	require.NoError(t, err)
+	_, err = b.stores[0].Put(ctx, Record{Cluster: fleet.NewCluster("closed", fleet.Spec{Name: "bank", Members: 3})}, nil)
+	require.NoError(t, err)
+	require.NoError(t, b.stores[0].Sync(ctx))
 	rebuilt := fleet.Override{Cluster: OverrideOfLedger}
 	require.NoError(t, update(ctx, b.stores[0], overrideKey(rebuilt), func(o *fleet.Override) { *o = rebuilt }))
 	require.NoError(t, b.stores[0].ShareLostFleet(ctx))
@@ -44,8 +49,18 @@ func TestALostFleetThatARebuildCouldNotReadIsRecalledLater(t *testing.T) {
 		require.Equal(t, &lost, accepted)
 		require.EqualValues(t, "old", was)
 		require.Equal(t, []string{"key/leaked"}, b.stores[0].CachedSettings().Revoked)
+		_, was, _ = b.stores[0].Predecessor("closed")
+		require.Empty(t, was, "it was restored without the authority")
 		b.stop(0)
 		b.start(0)
 		b.ready(0)
 	}
+
+	require.NoError(t, os.RemoveAll(filepath.Join(dir, "shop")))
+	require.NoError(t, store.PutLostFleet(ctx, b.authority.Fleet(), nil))
+	require.NoError(t, b.stores[0].Sync(ctx))
+	require.NoError(t, b.stores[0].ShareLostFleet(ctx))
+	was, err := store.Accepted(ctx, backup.Cluster{Name: "shop", UID: "new"})
+	require.NoError(t, err)
+	require.EqualValues(t, "old", was, "a store that lacks them is told again")
 }

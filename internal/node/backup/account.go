@@ -24,6 +24,8 @@ const (
 	specSuffix = ".spec"
 	// succeedsName says whose place the cluster was to take, and how far that one had come.
 	succeedsName = ".succeeds-%x-%x-of-%s"
+	// acceptsInfix and a UID say whose clients keep their certificates.
+	acceptsInfix = ".accepts-"
 	// erasedSuffix says that a person has had its backups removed.
 	erasedSuffix = ".erased"
 )
@@ -45,20 +47,20 @@ func (s *Store) NoteSuccession(ctx context.Context, c Cluster, end fleet.Positio
 	return s.writeIfMarked(ctx, Cluster{c.Name, by}.keyWith(fmt.Sprintf(succeedsName, uint64(end.Term), uint64(end.Index), c.UID)), []byte(c.UID+"\n"))
 }
 
-// Predecessor returns the cluster that NoteSuccession gave for one, if any.
-func (s *Store) Predecessor(ctx context.Context, c Cluster) (fleet.ClusterUID, error) {
-	objects, err := s.objects(ctx, c.keyWith("."))
+// NoteAccepted says that a cluster accepts the clients of a lost fleet's.
+func (s *Store) NoteAccepted(ctx context.Context, c Cluster, was fleet.ClusterUID) error {
+	return s.writeIfMarked(ctx, c.keyWith(acceptsInfix+string(was)), []byte(was+"\n"))
+}
+
+// Accepted returns the cluster that NoteAccepted gave for one, if any.
+func (s *Store) Accepted(ctx context.Context, c Cluster) (fleet.ClusterUID, error) {
+	objects, err := s.objects(ctx, c.keyWith(acceptsInfix))
 	for key := range objects {
-		if of, _, is := parseSuccession(strings.TrimPrefix(key, c.keyWith(""))); is {
-			return of, nil
+		if was := strings.TrimPrefix(key, c.keyWith(acceptsInfix)); isPlain(was) {
+			return fleet.ClusterUID(was), nil
 		}
 	}
 	return "", err
-}
-
-func parseSuccession(suffix string) (of fleet.ClusterUID, end fleet.Position, _ bool) {
-	_, err := fmt.Sscanf(suffix, succeedsName, &end.Term, &end.Index, &of)
-	return of, end, err == nil
 }
 
 // Account is what the store has been told of a cluster.
@@ -94,7 +96,9 @@ func (s *Store) Account(ctx context.Context, c Cluster) (_ Account, unread error
 	}
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
 		suffix := strings.TrimPrefix(key, c.keyWith(""))
-		if of, end, is := parseSuccession(suffix); is {
+		var end fleet.Position
+		var of fleet.ClusterUID
+		if _, err := fmt.Sscanf(suffix, succeedsName, &end.Term, &end.Index, &of); err == nil {
 			a.succeeds[of] = end
 		}
 		if a.Erased = a.Erased || suffix == erasedSuffix; !copyName.MatchString(suffix) {

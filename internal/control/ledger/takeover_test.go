@@ -322,7 +322,10 @@ func TestARescuedReplicaTakesNothingFromALedgerThatWorks(t *testing.T) {
 	require.NoError(t, err)
 	s.start(2)
 	tried := fleet.Epoch(math.MaxUint32) // so that no seal is a rival's, as once the working ledger has reached its own holder
-	require.ErrorContains(t, s.stores[2].takeOver(t.Context(), true, &tried), "hear from a ledger that runs")
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.ErrorContains(c, s.stores[2].takeOver(t.Context(), true, &tried), "hear from a ledger that runs")
+	}, patience, 10*time.Millisecond)
+	require.Equal(t, fleet.Epoch(math.MaxUint32), tried, "it set out to seal them")
 	s.hearQuorum.Store(false)
 	s.has(2, a)
 }

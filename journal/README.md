@@ -198,6 +198,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [A check of polls, verdicts and writes that are proposed again](decisions/a-check-of-polls-and-verdicts.md). The same, for reads with no commit and quick verdicts.
 - [A check of offers, backlogs and streamed copies](decisions/a-check-of-offers-and-backlogs.md). The same again, with a review of the tests that were changed.
 - [A review of changed tests](decisions/a-review-of-changed-tests.md). Which tests became looser as bugs were fixed.
+- [A second review of changed tests](decisions/a-second-review-of-changed-tests.md). The same, for later fixes.
 - [Faults in the control plane](decisions/control-plane-faults.md). Faults in real operators.
 - [Bad volumes, pauses and overrides on real processes](decisions/disk-and-pause-faults.md). Faults in real volumes.
 - [Cutting the power](decisions/power-cuts.md). Dropping unsynced writes.

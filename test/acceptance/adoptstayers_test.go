@@ -39,11 +39,15 @@ func TestAfterACutoverTheOldMembersAnswerNobody(t *testing.T) {
 	shop := u.dialShop("")
 	var before, after *clientv3.PutResponse
 	u.eventually(func(t *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
 		before, err = old.root.Put(ctx, "k", "old")
 		require.NoError(t, err)
 	})
 	u.run("adopt", "cutover", "shop", "--wait", "0")
 	u.eventually(func(t *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
 		after, err = shop.Put(ctx, "k", "new")
 		require.NoError(t, err)
 		require.NotEqual(t, before.Header.ClusterId, after.Header.ClusterId)

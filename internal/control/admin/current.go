@@ -14,8 +14,11 @@ const workingEvery = time.Second
 func (d Deps) catchUp(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ended := make(chan error, 1)
-	go func() { ended <- d.Store.Sync(ctx) }()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_ = d.Store.Sync(ctx) // the status says if the ledger is down
+	}()
 	for {
 		select {
 		case <-ended:

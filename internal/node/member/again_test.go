@@ -32,7 +32,7 @@ func TestAnElectionFailsNoCallOfASurvivorAndAppliesNoneTwice(t *testing.T) {
 	var over atomic.Bool
 	var serial atomic.Int64
 	for _, p := range members[1:] {
-		conn := p.dial(c.tenant)
+		conn := p.dialThrough(c.tenant, nil)
 		session, err := pb.NewLeaseClient(conn).LeaseGrant(login, &pb.LeaseGrantRequest{TTL: 600})
 		require.NoError(t, err)
 		for _, call := range []func(n int64) error{

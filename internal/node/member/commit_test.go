@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -40,7 +42,11 @@ func TestEarlyCommitsAndProgressRequestsDoNotDeadlock(t *testing.T) {
 			for i := 0; i < 250 && err == nil; i++ {
 				ctx := c.context()
 				err = pace.Poll(ctx, func() (bool, error) { // a starved member may time one out, but a deadlock lasts
-					return errOf(client.Txn(ctx).Then(clientv3.OpPut(fmt.Sprint(w), "")).Else(ballast).Commit()) == nil, nil
+					_, err := client.Txn(ctx).Then(clientv3.OpPut(fmt.Sprint(w), "")).Else(ballast).Commit()
+					if errors.Is(err, rpctypes.ErrTimeout) {
+						return false, nil
+					}
+					return true, err
 				})
 			}
 			return err

@@ -44,7 +44,7 @@ func TestJoinersAreFilledByFollowersBeforeTheyAreAdded(t *testing.T) {
 	joiners := []*process{c.create(fleet.AsEmpty).run(), c.create(fleet.AsEmpty).run()}
 	require.Equal(t, fleet.Mismatch, fleet.ReasonOf(joiners[0].fill(false, joiners[1])), "only a voter is a source")
 	for i, joiner := range joiners {
-		eventually(t, func() error { return joiner.fill(false, members[1+i]) })
+		require.NoError(t, joiner.fill(false, members[1+i]))
 		require.Greater(t, joiner.state().Bytes, int64(2e6))
 	}
 	require.Len(t, leader.state().Membership, 3)

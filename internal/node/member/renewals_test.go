@@ -83,7 +83,7 @@ func TestAFollowerKeepsUpWithThousandsOfRenewalsOnOneStream(t *testing.T) {
 	require.NoError(t, calls.Wait())
 	connections := behindSlowLink(members[0], members[1], 50*time.Millisecond)
 
-	// A starved member may end the stream, as at an election. One that only falls behind runs out of time.
+	// An election may end the stream. A member that only falls behind runs out of time.
 	renewAll := func() error {
 		ctx, cancel := context.WithCancel(c.context())
 		defer cancel()
@@ -109,9 +109,9 @@ func TestAFollowerKeepsUpWithThousandsOfRenewalsOnOneStream(t *testing.T) {
 		require.ErrorIs(t, errOf(stream.Recv()), io.EOF)
 		return nil
 	}
-	err := renewAll()
-	for try := 1; try < 5 && status.Code(err) == codes.Unavailable; try++ {
-		err = renewAll()
+	term, err := members[1].state().Term, renewAll()
+	for try := 1; try < 5 && status.Code(err) == codes.Unavailable && members[1].state().Term != term; try++ {
+		term, err = members[1].state().Term, renewAll()
 	}
 	require.NoError(t, err)
 	require.Less(t, connections.Load(), int64(leases/4))

@@ -20,6 +20,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/fatal"
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/oldetcd"
 	"requorum/internal/wire/api"
@@ -215,6 +216,9 @@ func (m *member) relaying(next grpc.UnaryServerInterceptor) grpc.UnaryServerInte
 		}
 		if !m.lessor.following() || m.concernsMembers(ctx, req) {
 			return next(ctx, req, info, handler)
+		}
+		if err := fatal.Request(req); err != nil {
+			return nil, err
 		}
 		changes := livegate.Changes(req)
 		// An old member answers most other reads from memory, even when it is fenced. So the member first makes sure that it has heard of any opening.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -166,4 +167,11 @@ func TestAnOpeningThatALaterMarkHasVoidedIsNotProposed(t *testing.T) {
 	p.feedMark(adoption.Mark{After: 1, Link: 2})
 	require.NotNil(t, p.feedMark(adoption.Mark{After: 1, Opens: true}))
 	require.Nil(t, p.feedMark(adoption.Mark{After: 2, Opens: true}))
+}
+
+func TestACallThatWouldEndTheOldClusterIsNotPassedOn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	_, err := pb.NewAuthClient(c.copyOfOld().dial(c.tenant)).UserAdd(c.context(), &pb.AuthUserAddRequest{Name: strings.Repeat("x", 40000)}, grpc.WaitForReady(true))
+	require.Equal(t, codes.InvalidArgument, status.Code(err), err)
 }

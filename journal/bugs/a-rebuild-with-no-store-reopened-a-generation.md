@@ -6,12 +6,16 @@
 
 **Cause.** The list of machines was lost with the ledger, so none counted as silent. [The fix before](a-rebuild-reopened-a-generation-whose-keepers-were-unread.md) covered only a keeper that nothing lists. Here the keepers answered, and had long since deleted the mirrors. That fix had mended the example and not the kind.
 
-**Fix.** Two things can replace a generation and leave all its volumes untouched. An override tells the store first, and a recovery from mirrors seals those of a majority. Where only the ledger listed the machines, a cluster is now blocked until both are ruled out.
+**Fix.** Two things can replace a generation and leave all its volumes untouched. An override tells the store first, and a recovery from mirrors seals those of a majority. If the rebuild hears a machine that its list lacks, a cluster is now blocked until both are ruled out.
 
 **Wrong guess.** At first a sealed volume lifted the doubt, as if it showed that the recovery had gone by volumes. A model tester of the fix lost a write through that: a volume that returns after a recovery is sealed too, and a read-only store had not heard of the opening.
 
 **Not chosen.** To treat such a platform as if a machine were always silent. A rebuild in the middle of a recovery would then need an override, though it had read every volume.
 
-**Cost.** On hosts and Kubernetes, a rebuild that can't read the store blocks every cluster until it can. One silent machine had that effect already. A cluster whose majority is mirrored needs an override if the ledger was lost between its seals and its next generation.
+At first the rule held for every rebuild on hosts. Two tests showed that a fleet then stopped with the store away, though its operator still had the list and every machine answered.
+
+**What remains.** A list that is old passes for whole if every machine that it lacks is off.
+
+**Cost.** Such a rebuild that can't read the store blocks every cluster until it can. One silent machine had that effect already. A cluster whose majority is mirrored needs an override if the ledger was lost between its seals and its next generation.
 
 **Test.** `restate` `TestMachinesThatNothingNamesMayHaveALaterGeneration`. The seeded simulation has a scheduler that lists every volume, so it has no weakened form of this rule.

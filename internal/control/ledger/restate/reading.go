@@ -21,7 +21,7 @@ type reading struct {
 	archived            fleet.Generation
 	// unlisted is set if a silent machine may have a volume that nothing lists.
 	unlisted bool
-	// forgetful is set if only the ledger listed the machines, so that one which is off may be unknown.
+	// forgetful is set if the list of machines may have been lost, so that one which is off may be unknown.
 	forgetful bool
 	// contested is set until a person has chosen between it and a later cluster of its name.
 	contested bool
@@ -85,7 +85,8 @@ func readWithout(void []fleet.Generation, left fleet.RecordCopy, all Findings, d
 	order := all.succession(left)
 	uid := cmp.Or(order.current, all.meant(left))
 	r := reading{old: all.newestRecord(left, uid), storeUnread: all.StoreUnread, unlisted: all.someSilent(), own: map[fleet.VolumeID]fleet.Testimony{}}
-	r.forgetful = all.Known != nil
+	// The machines in reach are soon on record again, so a doubt must outlast that.
+	r.forgetful = all.Forgot || all.Known != nil && left.Record.Unproved != nil
 	if i := slices.IndexFunc(all.Stored, func(s Stored) bool { return s.UID == uid }); i >= 0 {
 		r.backup, r.stored = all.Stored[i].Newest, all.Stored[i].Newest != nil || all.Stored[i].Copy == nil
 		r.storedHistory, r.archived = all.Stored[i].History, all.Stored[i].Archived

@@ -29,6 +29,8 @@ type Findings struct {
 	Unlisted bool
 	// Known has the machines that such a platform still knows of. It is nil on any other.
 	Known map[fleet.MachineID]bool
+	// Forgot is set if its record lacked some of them.
+	Forgot bool
 	// Deleted are the clusters of this name that the ledger knows to have been deleted.
 	Deleted []fleet.ClusterUID
 	// Inferred has those whose deletion a survey only inferred, each with what Served then said.

@@ -58,7 +58,7 @@ func TestAKeeperThatNothingListsIsASilentMachine(t *testing.T) {
 // A whole later generation may be on machines that are off, and that only the lost ledger knew.
 func TestMachinesThatNothingNamesMayHaveALaterGeneration(t *testing.T) {
 	running := func() Findings {
-		found := Findings{Known: map[fleet.MachineID]bool{"far": true}}
+		found := Findings{Known: map[fleet.MachineID]bool{"far": true}, Forgot: true}
 		for i, f := range whole(1, 3) {
 			if f = noted(f, running(1, 3)); i > 0 {
 				id := fleet.MirrorID(fmt.Sprint("mirror", i))
@@ -82,8 +82,8 @@ func TestMachinesThatNothingNamesMayHaveALaterGeneration(t *testing.T) {
 				v.Testimony.SealedThrough = 1
 			}
 		}, true},
-		"one mirror is gone":             {func(f *Findings) { f.Mirrors = f.Mirrors[:1] }, false},
-		"a scheduler lists every volume": {func(f *Findings) { f.Known, f.StoreUnread, f.Mirrors = nil, true, nil }, false},
+		"one mirror is gone":            {func(f *Findings) { f.Mirrors = f.Mirrors[:1] }, false},
+		"the list of machines was kept": {func(f *Findings) { f.Forgot, f.StoreUnread, f.Mirrors = false, true, nil }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			found := running()
@@ -96,5 +96,7 @@ func TestMachinesThatNothingNamesMayHaveALaterGeneration(t *testing.T) {
 	found.StoreUnread = true
 	waiting := with(nameOnly, found)
 	require.Equal(t, fleet.OutOfReach, waiting.Unproved.Cause)
+	found.Forgot = false
+	require.NotNil(t, with(waiting, found).Unproved, "the machines in reach are on record again")
 	requireState(t, with(waiting, running()), fleet.Open, 1, 1)
 }

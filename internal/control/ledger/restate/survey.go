@@ -117,7 +117,7 @@ func (s Surveyor) Survey(ctx context.Context, names []fleet.ClusterName, earlier
 	}
 	out.census = census
 	for name, found := range out.Clusters {
-		found.Unlisted, found.Known = census.Unlisted > 0, census.Known
+		found.Unlisted, found.Known, found.Forgot = census.Unlisted > 0, census.Known, census.Forgot
 		out.Clusters[name] = found
 	}
 	volumes := census.Volumes

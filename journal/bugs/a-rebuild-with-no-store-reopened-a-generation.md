@@ -12,7 +12,7 @@
 
 **Not chosen.** To treat such a platform as if a machine were always silent. A rebuild in the middle of a recovery would then need an override, though it had read every volume.
 
-At first the rule held for every rebuild on hosts. Two tests showed that a fleet then stopped with the store away, though its operator still had the list and every machine answered.
+At first the rule held for every rebuild on hosts. Two tests showed that a fleet then stopped with the store away, though its operator still had the list and every machine answered. The narrower rule at first missed a cluster whose volumes returned only after the rebuild, and a third model tester lost a write through that. Every later survey now has the doubt.
 
 **What remains.** A list that is old passes for whole if every machine that it lacks is off.
 

@@ -10,6 +10,8 @@ import (
 	corev1 "k8s.io/api/core/v1"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/access"
+	"requorum/internal/wire/api"
 )
 
 // The reasons for which a new machine's pod has not rejoined. With awaitingMembers, the message lists their volumes.
@@ -40,9 +42,10 @@ func (c *Controller) trial(ctx context.Context, pod *corev1.Pod, w world) (corev
 	var pending []string
 	for _, text := range awaited {
 		volume := fleet.VolumeID(text)
-		record, err := c.record(ctx, volume.Cluster())
-		switch {
-		case err != nil:
+		// A record that is asked for alone may be older than the world, and the verdict is final.
+		history, err := access.Read(ctx, c.fleet, api.GetHistory, volume.Cluster())
+		switch record := history.Record; {
+		case err != nil && fleet.ReasonOf(err) != fleet.NotFound:
 			return was, err
 		case record.UID == "" || record.Deleting:
 		case failedSince(record, volume, pod.CreationTimestamp.Time):

@@ -85,8 +85,8 @@ func readWithout(void []fleet.Generation, left fleet.RecordCopy, all Findings, d
 	order := all.succession(left)
 	uid := cmp.Or(order.current, all.meant(left))
 	r := reading{old: all.newestRecord(left, uid), storeUnread: all.StoreUnread, unlisted: all.someSilent(), own: map[fleet.VolumeID]fleet.Testimony{}}
-	// The machines in reach are soon on record again, so a doubt must outlast that.
-	r.forgetful = all.Forgot || all.Known != nil && left.Record.Unproved != nil
+	// A running ledger has put the machines in reach on record again, so it can't tell whether its list was lost.
+	r.forgetful = all.Forgot || all.Known != nil && all.Version != 0
 	if i := slices.IndexFunc(all.Stored, func(s Stored) bool { return s.UID == uid }); i >= 0 {
 		r.backup, r.stored = all.Stored[i].Newest, all.Stored[i].Newest != nil || all.Stored[i].Copy == nil
 		r.storedHistory, r.archived = all.Stored[i].History, all.Stored[i].Archived

@@ -96,7 +96,8 @@ func TestMachinesThatNothingNamesMayHaveALaterGeneration(t *testing.T) {
 	found.StoreUnread = true
 	waiting := with(nameOnly, found)
 	require.Equal(t, fleet.OutOfReach, waiting.Unproved.Cause)
-	found.Forgot = false
+	found.Forgot, found.Version = false, 60
+	require.NotNil(t, with(nameOnly, found).Unproved, "its volumes returned after the rebuild")
 	require.NotNil(t, with(waiting, found).Unproved, "the machines in reach are on record again")
 	requireState(t, with(waiting, running()), fleet.Open, 1, 1)
 }

@@ -30,5 +30,3 @@ A model that wrote none of the changes from 919c14cc to 9182d770 read them, and 
 ## What was done
 
 The four tests of members got the edits above. The seeded checker's two changes stand, and their cases are in the known issues. These are still looser too: the ledger bed's `put` and `holds`, the rescue's `Sync`, acceptance's `contents` and `oldCluster.kill`, the bulk loads' deadlines, and the member harness's `serve`.
-
-After the review, `TestARebuildBuriesNoClusterWhoseLastVolumeIsAway` failed. It stages a store that missed a deletion, by removing the note of it, and the store now has a second note. It removes both. Nobody else has checked that change.

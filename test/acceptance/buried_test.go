@@ -81,7 +81,6 @@ func (h smallHosts) reviveOverADeletedNamesake(port int) {
 	h.stop[h.operator]()
 	require.NoError(h.t, os.WriteFile(records[0], first, 0o600))
 	require.NoError(h.t, os.Remove(strings.TrimSuffix(records[0], ".record")+".deleted"))
-	require.NoError(h.t, os.RemoveAll(strings.TrimSuffix(records[0], ".record")+".spec"))
 	require.NoError(h.t, os.Remove(mark))
 	require.NoError(h.t, os.Rename(h.store, h.store+".away"))
 

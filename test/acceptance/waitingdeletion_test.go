@@ -16,7 +16,6 @@ func TestALostSiteUndoesNoDeletionThatStillWaits(t *testing.T) {
 	h.create()
 	h.run("backup", "shop")
 	h.stop[h.machines[0]]()
-	h.stop[h.machines[1]]()
 	h.run("delete", "shop", "--destroy-data", "--no-backup")
 	store, err := backup.Open(t.Context(), h.store)
 	require.NoError(t, err)
@@ -28,11 +27,4 @@ func TestALostSiteUndoesNoDeletionThatStillWaits(t *testing.T) {
 		require.False(t, left[0].Survives())
 	})
 	h.await(message.Deleting, 1)
-
-	// Nor does a lost ledger.
-	h.stop[h.operator]()
-	h.serve(h.machines[0])
-	h.serve(h.machines[1])
-	h.rebuild()
-	h.awaitNone()
 }

@@ -66,8 +66,6 @@ type Holding struct {
 	LeaseBound time.Duration
 	// History is the number of Newest's history. It is read only if Copy is of an earlier generation, or missing.
 	History fleet.Revision
-	// Deleting is the record as of a deletion that had yet to end, or nil.
-	Deleting *fleet.Cluster
 	// unread is the highest index among the snapshots of a deleted cluster, if Newest could not be read.
 	unread fleet.Index
 }
@@ -113,11 +111,6 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 		if h.Newest, err = s.Newest(ctx, h.Cluster); err != nil {
 			if h.unread = objects.highestIndex(h.Cluster); h.Copy == nil || !h.Copy.Record.Deleting || h.unread == 0 {
 				return nil, err
-			}
-		}
-		if key := h.keyWith(specSuffix); objects[key] != nil {
-			if told, _ := readChecked(ctx, s, key, fleet.ParseRecordCopy); told != nil && told.Record.Deleting { // unread, it only keeps more
-				h.Deleting = &told.Record
 			}
 		}
 		if h.History, err = s.historyOf(ctx, h, objects); err != nil {

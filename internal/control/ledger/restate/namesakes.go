@@ -195,13 +195,6 @@ func (f Findings) newestRecord(left fleet.RecordCopy, uid fleet.ClusterUID) flee
 		c.Deleting, c.Pause = c.Deleting || was.Deleting, was.Pause
 		c.LeaseBound.Longest = max(c.LeaseBound.Longest, was.LeaseBound.Longest) // a later generation's copy may be older than a raise
 	}
-	for _, s := range f.Stored {
-		if s.UID == uid && s.Deleting != nil && !c.Deleting && !c.Inherited {
-			if c.Deleting = true; s.Deleting.OwesLastWrites() {
-				c.OweLastWrites()
-			}
-		}
-	}
 	return c
 }
 

@@ -74,8 +74,6 @@ type Stored struct {
 	History fleet.Revision
 	// Archived is the archive's last generation, if that is later than Copy's and Newest's.
 	Archived fleet.Generation
-	// Deleting is the record as of a deletion that had yet to end, or nil.
-	Deleting *fleet.Cluster
 }
 
 // Record returns what the ledger should say of a cluster, or false if there is no such cluster. left is

@@ -64,7 +64,7 @@ func (p *planner) judgeAgain() (why string) {
 	away := slices.DeleteFunc(slices.Concat(before.Members, closed.olderVolumes()), func(m fleet.Member) bool {
 		return m.Fresh || p.Cluster.Member(m.Volume) != nil || p.Volumes[m.Volume].Agent != nil && p.Volumes[m.Volume].Agent.Identity.Generation() > before.Generation
 	})
-	p.dropFailedReads(away)
+	rereading := p.dropFailedReads(away)
 	heard := p.hear(away, before.Generation)
 	found, verdict, _ := closed.judgeClosed(heard)
 	p.out.WantsArchive = closed.out.WantsArchive
@@ -75,7 +75,7 @@ func (p *planner) judgeAgain() (why string) {
 		return fmt.Sprintf("the cluster has committed more since plan %s was accepted", before.Override.Plan)
 	}
 	coming := slices.DeleteFunc(away, func(m fleet.Member) bool { return !p.movable(m.Volume) })
-	p.returning = !heard || p.out.WantsArchive && !p.ArchiveListed
+	p.returning = !heard || rereading || p.out.WantsArchive && !p.ArchiveListed
 	p.awaitComing(coming, len(coming) >= verdict.Need)
 	return ""
 }
@@ -107,11 +107,11 @@ func (p *planner) readMissing() (why string) {
 	if p.returning {
 		return ""
 	}
-	p.dropFailedReads(missing)
+	rereading := p.dropFailedReads(missing)
 	heard := p.hear(missing, 0)
 	// One on a silent machine has not returned. One that is on its way to a live machine has.
 	coming := slices.DeleteFunc(slices.Clone(missing), func(m fleet.Member) bool { return !p.movable(m.Volume) || p.silent(m.Volume) })
-	p.returning = !heard
+	p.returning = !heard || rereading
 	p.awaitComing(coming, len(coming) > 0)
 	if i := slices.IndexFunc(missing, func(m fleet.Member) bool { return p.showsData(m.Volume) }); i >= 0 {
 		return fmt.Sprintf("%s has returned, which plan %s could not read", missing[i].Volume, c.Provisional.Before.Override.Plan)
@@ -147,20 +147,23 @@ func (p *planner) putBack() (pending bool) {
 const failedReadLasts = time.Second
 
 // dropFailedReads has them all read again once any is old. Two that took turns would never be recent together.
-func (p *planner) dropFailedReads(volumes []fleet.Member) {
+// It reports whether the opening must wait for that. The wait for their seals may have ended long ago.
+func (p *planner) dropFailedReads(volumes []fleet.Member) (rereading bool) {
 	unread := slices.DeleteFunc(slices.Clone(volumes), func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume]
 		t := s.Testimony
 		return !s.atHand() || t == nil || t.Fault == nil || definite(t.Fault.Reason) && t.Fault.Reason != fleet.Empty // a mount may be missing
 	})
 	if !slices.ContainsFunc(unread, func(m fleet.Member) bool { return p.Now.Sub(p.Volumes[m.Volume].TestifiedAt) > failedReadLasts }) {
-		return
+		return false
 	}
 	for _, m := range unread {
 		s := p.Volumes[m.Volume]
 		s.Testimony = nil
 		p.Volumes[m.Volume] = s
 	}
+	overdue := p.wait(p.watchOf(unreread, "", true, replaceGrace))
+	return !overdue
 }
 
 // beforeOverride returns a planner for the record that the override found, and the volumes as they would be if it lapsed.

@@ -8,4 +8,4 @@
 
 **Fix.** The second read has a wait of its own.
 
-**Test.** `TestAimedBlows`: seed 53 of "survivor is frozen amid a save", and seed 141 of "majority returns after an override's decision".
+**Test.** `TestAimedBlows`: seed 53 of "survivor is frozen amid a save".

@@ -74,10 +74,15 @@ func (p *planner) judgeAgain() (why string) {
 	case !before.Unopened() && evidence.Overtaken(found, before.Override.Block): // or else its majority was sealed long ago
 		return fmt.Sprintf("the cluster has committed more since plan %s was accepted", before.Override.Plan)
 	}
-	coming := slices.DeleteFunc(away, func(m fleet.Member) bool { return !p.movable(m.Volume) })
+	coming := slices.DeleteFunc(away, func(m fleet.Member) bool { return !p.mayCome(m.Volume) })
 	p.returning = !heard || rereading || p.out.WantsArchive && !p.ArchiveListed
 	p.awaitComing(coming, len(coming) >= verdict.Need)
 	return ""
+}
+
+// mayCome is movable, or that the volume's agent is back. The scheduler may still call it unreachable while it is being detached.
+func (p *planner) mayCome(v fleet.VolumeID) bool {
+	return p.movable(v) || p.Volumes[v].backWhileLeaving
 }
 
 // awaitComing brings volumes that an override gives up to where they can be read, if they are enough to matter. Its opening waits for them.
@@ -110,7 +115,7 @@ func (p *planner) readMissing() (why string) {
 	rereading := p.dropFailedReads(missing)
 	heard := p.hear(missing, 0)
 	// One on a silent machine has not returned. One that is on its way to a live machine has.
-	coming := slices.DeleteFunc(slices.Clone(missing), func(m fleet.Member) bool { return !p.movable(m.Volume) || p.silent(m.Volume) })
+	coming := slices.DeleteFunc(slices.Clone(missing), func(m fleet.Member) bool { return !p.mayCome(m.Volume) || p.silent(m.Volume) })
 	p.returning = !heard || rereading
 	p.awaitComing(coming, len(coming) > 0)
 	if i := slices.IndexFunc(missing, func(m fleet.Member) bool { return p.showsData(m.Volume) }); i >= 0 {

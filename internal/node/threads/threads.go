@@ -60,15 +60,14 @@ func Restart(monitor time.Duration) {
 	}
 }
 
-// sharpened is the slack that the threads were last given, and how many there were.
+// sharpened has how many cores and threads there were after the last round.
 var sharpened struct {
 	sync.Mutex
-	slack   time.Duration
-	threads int
+	cores, threads int
 }
 
 // Sharpen takes the monitor's slack off the other threads. It misses those that are in a system call, and later
-// ones, so it is called on every beat. That costs one system call unless threads have been started.
+// ones, so it is called on every beat. That costs one system call unless the threads or the cores have changed.
 func Sharpen() {
 	s, cores := &sharpened, runtime.GOMAXPROCS(0)
 	slack := fine
@@ -78,23 +77,33 @@ func Sharpen() {
 	s.Lock()
 	defer s.Unlock()
 	setSlack(slack)
-	if s.slack == slack && count() <= s.threads {
+	// A round of all threads starts a new one for each that is busy, and Go ends none. So only the process's own
+	// need for more may cause one. Otherwise a few will do, since Go takes the thread that was used last.
+	switch threads := count(); {
+	case threads > s.threads:
+		giveSlack(slack, max(threads-unseen, cores+spare))
+	case cores != s.cores:
+		giveSlack(slack, cores+spare)
+	default:
 		return
 	}
-	var held sync.WaitGroup
-	threads := max(count()-unseen, cores+spare)
+	s.cores, s.threads = cores, count()
+}
+
+// giveSlack holds that many threads at once, and returns when all are free again.
+func giveSlack(slack time.Duration, threads int) {
+	var held, freed sync.WaitGroup
 	held.Add(threads)
 	for range threads {
-		go func() {
+		freed.Go(func() {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			setSlack(slack)
 			held.Done()
 			held.Wait()
-		}()
+		})
 	}
-	held.Wait()
-	s.slack, s.threads = slack, count()
+	freed.Wait()
 }
 
 func count() int {

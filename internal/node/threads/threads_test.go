@@ -66,6 +66,26 @@ func TestOnlyTheMonitorKeepsItsSlack(t *testing.T) {
 	}
 }
 
+func TestThreadsDoNotPileUpWhileCoresComeAndGo(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var pipe [2]int
+	require.NoError(t, unix.Pipe(pipe[:]))
+	defer unix.Close(pipe[0])
+	var blocked sync.WaitGroup
+	defer blocked.Wait()
+	defer unix.Close(pipe[1])
+	for range 3 { // as if they waited for a slow disk
+		blocked.Go(func() { _, _ = unix.Read(pipe[0], make([]byte, 1)) })
+	}
+	const changes = 60
+	before := count()
+	for i := range changes {
+		runtime.GOMAXPROCS(1 + i%2)
+		Sharpen()
+		require.Less(t, count()-before, changes) // each time, so that a leak stops before it fills the machine
+	}
+}
+
 func TestAHurryKeepsItsCoresThroughALull(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	fitted.most, fitted.hurried = 8, time.Time{}

@@ -83,10 +83,8 @@ func serveGateway(ctx context.Context, site hosts.Site, part hosts.Part, creds *
 
 const holdPorts = "hold-ports"
 
-// portHolder runs this very program, even if an upgrade has replaced its file.
-func portHolder() *exec.Cmd {
-	return &exec.Cmd{Path: "/proc/self/exe", Args: []string{os.Args[0], holdPorts}}
-}
+// portHolder runs the program that is installed now. One that is too old to take the ports over refuses to hold them.
+func portHolder() *exec.Cmd { return exec.Command(os.Args[0], holdPorts) }
 
 func holdPortsCommand(*globals) *cobra.Command {
 	return &cobra.Command{

@@ -77,6 +77,7 @@ func (h *Handover) give(listeners map[string]*net.TCPListener) error {
 		if err := holder.Start(); err != nil {
 			return err
 		}
+		meeting.Close() // so that a holder's exit ends the sending at once
 		return sendPorts(conn, listeners)
 	})
 }

@@ -2,7 +2,7 @@ version: "2"
 
 run:
   tests: true
-  build-tags: [external, mutants, scripts]
+  build-tags: [external, mutants]
   timeout: 15m
   allow-parallel-runners: true
 

@@ -263,6 +263,7 @@ func (m *member) relayingStreams(clients *clientListener, next grpc.StreamServer
 			var part func(func())
 			if watching {
 				watches := newPartingWatches(s)
+				defer m.moveOn(ctx, watches)
 				relayed, part = watches, func(ask func()) { watches.partBy(ctx, m.compactedTo, ask) }
 			}
 			err := relay.Stream(leaving, relayed, info.FullMethod, part)

@@ -41,7 +41,18 @@ func (oldEtcd) Put(context.Context, *pb.PutRequest) (*pb.PutResponse, error) {
 	return &pb.PutResponse{Header: &pb.ResponseHeader{ClusterId: oldEtcdID}}, nil
 }
 
+// oldRevision is ahead of any copy's.
+const oldRevision = 1000
+
+func (oldEtcd) Range(context.Context, *pb.RangeRequest) (*pb.RangeResponse, error) {
+	return &pb.RangeResponse{Header: &pb.ResponseHeader{ClusterId: oldEtcdID, Revision: oldRevision}}, nil
+}
+
+// Watch ends its stream after one creation.
 func (oldEtcd) Watch(s pb.Watch_WatchServer) error {
+	if _, err := s.Recv(); err != nil {
+		return err
+	}
 	return s.Send(&pb.WatchResponse{Header: &pb.ResponseHeader{ClusterId: oldEtcdID}, Created: true})
 }
 
@@ -174,4 +185,20 @@ func TestACallThatWouldEndTheOldClusterIsNotPassedOn(t *testing.T) {
 	c := newCluster(t)
 	_, err := pb.NewAuthClient(c.copyOfOld().dial(c.tenant)).UserAdd(c.context(), &pb.AuthUserAddRequest{Name: strings.Repeat("x", 40000)}, grpc.WaitForReady(true))
 	require.Equal(t, codes.InvalidArgument, status.Code(err), err)
+}
+
+// etcd's Go client would resume it at the revision of its creation, which may have written the key.
+func TestARelayedWatchFromNowIsMovedOnBeforeItsStreamEnds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	conn := c.copyOfOld().dial(c.tenant)
+	watches, err := pb.NewWatchClient(conn).Watch(metadata.AppendToOutgoingContext(c.context(), rpctypes.MetadataClientAPIVersionKey, "3.7"), grpc.WaitForReady(true))
+	require.NoError(t, err)
+	require.NoError(t, watches.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}}))
+	for _, created := range []bool{true, false} {
+		news, err := watches.Recv()
+		require.NoError(t, err)
+		require.Equal(t, created, news.Created)
+		require.EqualValues(t, oldRevision, news.Header.Revision)
+	}
 }

@@ -43,7 +43,9 @@ func (m *member) moveOn(client context.Context, s *partingWatches) {
 		written := map[int64][][]byte{}
 		early <- slices.DeleteFunc(watches, func(w unheard) bool {
 			revision := w.created.GetHeader().GetRevision()
-			if written[revision] == nil {
+			if revision > m.node.KV().Rev() { // the old cluster's, which an adoption's copy has yet to be fed
+				return false
+			} else if written[revision] == nil {
 				written[revision] = m.node.keysWrittenAt(revision)
 			}
 			return !slices.ContainsFunc(written[revision], w.covers)

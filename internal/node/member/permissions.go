@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -20,6 +19,7 @@ import (
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/oldetcd"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -38,7 +38,7 @@ func (m *member) whilePermitted(handler grpc.StreamHandler) grpc.StreamHandler {
 		err := handler(srv, vettedStream{streamIn{s, ctx}, func(message any) error {
 			etcdhooks.Installs(m.node.EtcdServer)
 			changed := users.IsAuthEnabled() && (!enabled || users.Revision() != revision)
-			if changed && !m.mayRead(ctx, keysOf(message)) {
+			if changed && !m.mayRead(ctx, oldetcd.KeysOf(message)) {
 				end(errPermissionEnded)
 			}
 			return ctx.Err()
@@ -76,19 +76,6 @@ func (s vettedStream) SendMsg(m any) error {
 		return err
 	}
 	return s.ServerStream.SendMsg(m)
-}
-
-// keysOf returns those in a message of a stream that has no end of its own.
-func keysOf(message any) (keys []*mvccpb.KeyValue) {
-	switch r := message.(type) {
-	case *pb.WatchResponse:
-		for _, e := range r.Events {
-			keys = append(keys, e.Kv)
-		}
-	case *v3electionpb.LeaderResponse:
-		keys = append(keys, r.Kv)
-	}
-	return keys
 }
 
 func (m *member) mayRead(ctx context.Context, keys []*mvccpb.KeyValue) bool {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/adoption"
 )
@@ -55,6 +56,7 @@ func TestATransactionThatOnlyComparesIsLinearizable(t *testing.T) {
 type unaware struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedLeaseServer
+	pb.UnimplementedMaintenanceServer
 	id     uint64
 	leases atomic.Int32
 }
@@ -68,20 +70,51 @@ func (l *unaware) LeaseLeases(context.Context, *pb.LeaseLeasesRequest) (*pb.Leas
 	return &pb.LeaseLeasesResponse{Header: &pb.ResponseHeader{MemberId: l.id}, Leases: make([]*pb.LeaseStatus, l.leases.Load())}, nil
 }
 
-func TestTheListOfLeasesIsLinearizable(t *testing.T) {
+func (l *unaware) LeaseTimeToLive(context.Context, *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	return &pb.LeaseTimeToLiveResponse{Header: &pb.ResponseHeader{MemberId: l.id}, TTL: int64(l.leases.Load())}, nil
+}
+
+func (l *unaware) Snapshot(_ *pb.SnapshotRequest, s pb.Maintenance_SnapshotServer) error {
+	return s.Send(&pb.SnapshotResponse{Blob: make([]byte, l.leases.Load())})
+}
+
+func relayToUnaware(t *testing.T) *Relay {
 	var source adoption.Source
 	for id := range uint64(2) {
 		old, member := grpc.NewServer(), &unaware{id: id}
 		pb.RegisterKVServer(old, member)
 		pb.RegisterLeaseServer(old, member)
+		pb.RegisterMaintenanceServer(old, member)
 		source.Endpoints = append(source.Endpoints, "http://"+serve(t, old))
 	}
 	r := NewRelay()
-	defer r.Open()
+	t.Cleanup(r.Open)
 	r.Point(source, 0, true)
-	reply, err := r.Unary(peer.NewContext(t.Context(), new(peer.Peer)), pb.Lease_LeaseLeases_FullMethodName, new(pb.LeaseLeasesRequest), false)
+	return r
+}
+
+func TestTheListOfLeasesIsLinearizable(t *testing.T) {
+	reply, err := relayToUnaware(t).Unary(peer.NewContext(t.Context(), new(peer.Peer)), pb.Lease_LeaseLeases_FullMethodName, new(pb.LeaseLeasesRequest), false)
 	require.NoError(t, err)
 	require.Len(t, reply.(*pb.LeaseLeasesResponse).Leases, 1)
+}
+
+func TestALeasesTimeToLiveIsLinearizable(t *testing.T) {
+	reply, err := relayToUnaware(t).Unary(peer.NewContext(t.Context(), new(peer.Peer)), pb.Lease_LeaseTimeToLive_FullMethodName, new(pb.LeaseTimeToLiveRequest), false)
+	require.NoError(t, err)
+	sent, err := proto.Marshal(reply.(proto.Message))
+	require.NoError(t, err)
+	left := new(pb.LeaseTimeToLiveResponse)
+	require.NoError(t, proto.Unmarshal(sent, left))
+	require.EqualValues(t, 1, left.TTL)
+}
+
+func TestASnapshotHasEveryAcknowledgedWrite(t *testing.T) {
+	parts, err := pb.NewMaintenanceClient(streamsOf(t, relayToUnaware(t))).Snapshot(t.Context(), new(pb.SnapshotRequest))
+	require.NoError(t, err)
+	part, err := parts.Recv()
+	require.NoError(t, err)
+	require.Len(t, part.Blob, 1)
 }
 
 type idleClient struct {

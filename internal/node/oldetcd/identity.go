@@ -69,8 +69,8 @@ func checkSender(reply any, id uint64) error {
 	if part, ok := reply.(*pb.RangeStreamResponse); ok {
 		reply = part.GetRangeResponse()
 	}
-	if headed, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); ok {
-		if found := headed.GetHeader().GetClusterId(); id != 0 && found != 0 && found != id {
+	if reply, ok := reply.(headed); ok {
+		if found := reply.GetHeader().GetClusterId(); id != 0 && found != 0 && found != id {
 			return stranger(found, id)
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/pkg/v3/notify"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -193,8 +195,16 @@ func (r *Relay) Unary(ctx context.Context, method string, req any, changes bool)
 		defer func() { result.Responses = nil }()
 	}
 	err := r.pass(ctx, single, func() {}, func(ctx context.Context, _ *target, conn *grpc.ClientConn) (err error) {
-		if method == pb.Lease_LeaseLeases_FullMethodName {
-			reply, err = listLeases(ctx, conn)
+		if current := fromMemory(req); current != nil {
+			reply = current
+			return callCurrent(ctx, conn, method, req, current)
+		}
+		switch req := req.(type) {
+		case *v3lockpb.LockRequest:
+			reply, err = lock(ctx, conn, req)
+			return err
+		case *v3electionpb.CampaignRequest:
+			reply, err = campaign(ctx, conn, req)
 			return err
 		}
 		for {

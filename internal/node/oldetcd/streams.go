@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -44,13 +45,14 @@ func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method
 		if unasked {
 			ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
 		}
-		old, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, unbounded...)
+		old, err := openStream(ctx, conn, method)
 		if err != nil {
 			return err
 		}
 		go sendRequests(ctx, old, requests)
 		watches := freshWatches{after: map[int64]fleet.Revision{}}
-		go readRequests(ctx, client, method, requests, func(create *pb.WatchCreateRequest) { watches.ask(ctx, to, create) })
+		go readRequests(ctx, client, method, requests, func(create *pb.WatchCreateRequest) { watches.ask(ctx, to, conn, create) })
+		rights := readRights{conn: conn}
 		for {
 			var reply any = new(anyReply)
 			switch method {
@@ -58,6 +60,8 @@ func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method
 				reply = new(pb.RangeStreamResponse)
 			case pb.Watch_Watch_FullMethodName:
 				reply = new(pb.WatchResponse)
+			case v3electionpb.Election_Observe_FullMethodName:
+				reply = new(v3electionpb.LeaderResponse)
 			}
 			if err := old.RecvMsg(reply); errors.Is(err, io.EOF) {
 				return nil
@@ -66,6 +70,9 @@ func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method
 			}
 			if news, watching := reply.(*pb.WatchResponse); watching && !watches.amend(news) {
 				continue
+			}
+			if err := rights.check(ctx, KeysOf(reply)); err != nil {
+				return err
 			}
 			if err := client.SendMsg(reply); err != nil {
 				return err

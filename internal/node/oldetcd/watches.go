@@ -1,6 +1,7 @@
 package oldetcd
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"requorum/internal/core/fleet"
@@ -26,10 +28,13 @@ type freshWatches struct {
 }
 
 // ask must return before a request is passed on.
-func (w *freshWatches) ask(ctx context.Context, to *target, create *pb.WatchCreateRequest) {
+func (w *freshWatches) ask(ctx context.Context, to *target, conn *grpc.ClientConn, create *pb.WatchCreateRequest) {
 	var now fleet.Revision
 	for create.StartRevision == 0 && now == 0 {
-		if now = to.revision(ctx); now == 0 && !pace.Sleep(ctx, againAfter) {
+		if now = to.revision(ctx); now == 0 { // root's password may have changed
+			now = revisionAt(ctx, conn, create.Key)
+		}
+		if now == 0 && !pace.Sleep(ctx, againAfter) {
 			return
 		}
 	}
@@ -63,14 +68,18 @@ func (w *freshWatches) amend(r *pb.WatchResponse) bool {
 	return true
 }
 
-// revision reads the old cluster's linearizably, as root. It returns zero if that fails.
+// revision reads the old cluster's linearizably as root, who may read any key. It returns zero if that fails.
 func (t *target) revision(ctx context.Context) fleet.Revision {
 	client, err := t.client(root)
 	if err != nil {
 		return 0
 	}
-	ctx, cancel := context.WithTimeout(metadata.NewOutgoingContext(ctx, nil), dialTimeout)
+	return revisionAt(metadata.NewOutgoingContext(ctx, nil), client.ActiveConnection(), nil)
+}
+
+func revisionAt(ctx context.Context, conn *grpc.ClientConn, key []byte) fleet.Revision {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	reply, _ := pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte{0}, CountOnly: true})
+	reply, _ := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte(cmp.Or(string(key), "\x00")), CountOnly: true})
 	return fleet.Revision(reply.GetHeader().GetRevision())
 }

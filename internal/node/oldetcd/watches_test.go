@@ -24,6 +24,11 @@ func (lagging) Range(context.Context, *pb.RangeRequest) (*pb.RangeResponse, erro
 	return &pb.RangeResponse{Header: &pb.ResponseHeader{Revision: 7}}, nil
 }
 
+// Txn follows the events.
+func (lagging) Txn(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return &pb.TxnResponse{Header: &pb.ResponseHeader{Revision: 8}}, nil
+}
+
 func (lagging) Watch(s pb.Watch_WatchServer) error {
 	for id := int64(0); ; id++ {
 		if _, err := s.Recv(); err != nil {

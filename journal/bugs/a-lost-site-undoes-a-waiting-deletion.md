@@ -10,7 +10,7 @@
 
 **Wrong guess.** That it must first wait for the cluster's last writes to be stored. No order undoes a deletion, the store takes those writes either way, and `erase` is refused while the record exists. To wait would have left the bug in just the deletions that wait longest.
 
-**What remains,** as a model tester of that fix found. A rebuild of the ledger does not read that note, so the cluster serves again.
+**A second half,** which a model tester of that fix found. A rebuild of the ledger did not read that note, so the cluster served again. [It is now blocked](a-claim-leaves-the-former-sites-deletion.md).
 
 **An attempt that was undone.** Commit e465a80c had the rebuild go on with the deletion. Another model tester then had a fleet's copy destroy its live cluster, with 20 acknowledged writes, on a note that the former site had left. A fault test had failed for the same reason, and its set-up was wrongly changed to suit. It is back as it was. Such a note should block the cluster, and not destroy it.
 

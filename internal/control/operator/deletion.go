@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/backup"
 )
 
 // endDeletion removes the record of a cluster that has nothing left.
@@ -34,4 +36,17 @@ func (o *Operator) keepDeletion(ctx context.Context, r ledger.Record) error {
 		return errors.Join(unstored, err)
 	}
 	return nil
+}
+
+// withdrawDeletion removes the store's note that a cluster is gone, if this ledger keeps it. The note is then a former
+// site's or a lost ledger's, and would keep the cluster from being restored.
+func (o *Operator) withdrawDeletion(ctx context.Context, c fleet.Cluster) error {
+	if noted, err := o.backups.HasDeletion(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}); !noted || err != nil {
+		return err
+	}
+	r, err := o.store.Get(ctx, c.Spec.Name) // after the note, so that it can't be this ledger's own
+	if err != nil || r.UID != c.UID || r.Deleting || r.Unproved != nil {
+		return err
+	}
+	return o.backups.WithdrawDeletion(ctx, o.store.CopyOf(r))
 }

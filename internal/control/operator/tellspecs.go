@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"reflect"
 	"time"
@@ -58,7 +59,7 @@ func (o *Operator) tellSpecs(ctx context.Context) {
 				return
 			}
 			_, err := within(ctx, tidyTimeout, func(ctx context.Context) (rpc.None, error) {
-				return rpc.None{}, o.backups.PutSpec(ctx, o.store.CopyOf(r))
+				return rpc.None{}, errors.Join(o.backups.PutSpec(ctx, o.store.CopyOf(r)), o.withdrawDeletion(ctx, r.Cluster))
 			})
 			// One that fails goes behind the changes, so that it holds none up.
 			*known[r.UID] = toldSpec{r.Spec, r.Deleting, err == nil}

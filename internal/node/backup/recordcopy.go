@@ -66,6 +66,8 @@ type Holding struct {
 	LeaseBound time.Duration
 	// History is the number of Newest's history. It is read only if Copy is of an earlier generation, or missing.
 	History fleet.Revision
+	// Deleting is set if the store shows an order to delete it, and Copy does not.
+	Deleting bool
 	// unread is the highest index among the snapshots of a deleted cluster, if Newest could not be read.
 	unread fleet.Index
 }
@@ -110,6 +112,11 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 		}
 		if h.Newest, err = s.Newest(ctx, h.Cluster); err != nil {
 			if h.unread = objects.highestIndex(h.Cluster); h.Copy == nil || !h.Copy.Record.Deleting || h.unread == 0 {
+				return nil, err
+			}
+		}
+		if h.Copy == nil || !h.Copy.Record.Deleting {
+			if h.Deleting, err = s.orderedDeleted(ctx, h.Cluster, objects); err != nil {
 				return nil, err
 			}
 		}

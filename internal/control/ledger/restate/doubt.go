@@ -59,11 +59,17 @@ func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
 		b.Why, elsewhere = "a later generation may be on machines that are off, and the backup store can't be read", true
 	case r.forgetful && r.mirrorsMayHaveSpoken():
 		b.Why, elsewhere = "the mirrors of a majority are sealed or gone, so a later generation may be on machines that are off", true
+	case r.condemned:
+		b.Cause, b.Need, b.Why, elsewhere = fleet.RolledBack, 0, "it may have been deleted", true
 	default:
 		return nil
 	}
 	if len(r.unread) == 0 && !elsewhere {
 		b.Cause = fleet.Empty
+	}
+	if r.condemned {
+		b.Why += fmt.Sprintf(". The backup store shows an order to delete it, given to the lost ledger or to another copy of this fleet. "+
+			"`requorum delete %s --destroy-data` carries that out, and an override keeps the cluster", r.old.Spec.Name)
 	}
 	if strangers := r.strangers(); len(strangers) > 0 {
 		b.Why += fmt.Sprintf(". Volumes %s are of another cluster of this name, which may be the later one: an override would not have its writes, and a deletion leaves them alone", strangers)
@@ -86,6 +92,9 @@ func (r reading) planID(unread, lost []fleet.VolumeID) string {
 	facts := fmt.Append(nil, r.old.Spec.Name, " ", r.opened, r.newest, unread, lost)
 	if r.contested {
 		facts = fmt.Append(facts, r.old.Namesakes)
+	}
+	if r.condemned {
+		facts = fmt.Append(facts, " deleted")
 	}
 	sum := sha256.Sum256(facts)
 	return fmt.Sprintf("u%x", sum[:6])

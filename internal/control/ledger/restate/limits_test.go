@@ -35,3 +35,14 @@ func TestARebuildRevivesNoMajorityThatAnUnreadVoterReplaced(t *testing.T) {
 	}
 	known.Bug{Name: "a-rebuild-revives-a-replaced-majority", Symptom: "goes on"}.Always(t, result)
 }
+
+// The deletion had sealed one volume, and waited for the others.
+func TestARebuildWithoutTheStoreUndoesNoWaitingDeletion(t *testing.T) {
+	volumes := []Finding{sealed(holding(1, 1, 3)), holding(2, 1, 3), holding(3, 1, 3)}
+	require.NotNil(t, with(nameOnly, Findings{Volumes: volumes, Stored: []Stored{{UID: uid, Deleting: true}}}).Unproved)
+	var result error
+	if with(nameOnly, Findings{Volumes: volumes, StoreUnread: true}).Unproved == nil {
+		result = errors.New("it serves again")
+	}
+	known.Bug{Name: "a-rebuild-without-the-store-forgets-a-deletion", Symptom: "serves again"}.Always(t, result)
+}

@@ -15,7 +15,7 @@ import (
 func (f Findings) dead(left fleet.RecordCopy) []fleet.ClusterUID {
 	dead := slices.Concat(f.stillDeleted(left), f.outlived(left))
 	for _, s := range f.Stored {
-		if s.Copy != nil && (s.Copy.Fleet != f.Fleet || s.Copy.Record.Deleting) {
+		if s.Copy != nil && (s.Copy.Fleet != f.Fleet || s.Copy.Record.Deleting) && !f.doubtsDeletion(left, s) {
 			dead = append(dead, s.UID)
 		}
 	}
@@ -60,7 +60,7 @@ func Destroyed(left fleet.RecordCopy, found Findings) (volumes []scheduling.Volu
 // living leaves out all that belongs to a dead cluster.
 func (f Findings) living(left fleet.RecordCopy) Findings {
 	dead, recorded := f.dead(left), left.Record.UID
-	f.Stored = slices.DeleteFunc(slices.Clone(f.Stored), func(s Stored) bool { return slices.Contains(dead, s.UID) })
+	f.Stored = slices.DeleteFunc(f.withDoubtedDeletions(left), func(s Stored) bool { return slices.Contains(dead, s.UID) })
 	onlyDestroyed := recorded == "" && len(f.Stored) == 0 && !slices.ContainsFunc(f.Volumes, func(v Finding) bool { return v.Where.Status != scheduling.Gone })
 	f.Volumes = slices.DeleteFunc(slices.Clone(f.Volumes), func(v Finding) bool {
 		// A destroyed volume stays listed. If only such are left, they are those of a deleted cluster that

@@ -19,6 +19,8 @@ type reading struct {
 	stored, storeUnread bool
 	storedHistory       fleet.Revision
 	archived            fleet.Generation
+	// condemned is set if the store shows an order to delete it.
+	condemned bool
 	// unlisted is set if a silent machine may have a volume that nothing lists.
 	unlisted bool
 	// forgetful is set if the list of machines may have been lost, so that one which is off may be unknown.
@@ -89,7 +91,7 @@ func readWithout(void []fleet.Generation, left fleet.RecordCopy, all Findings, d
 	r.forgetful = all.Forgot || all.Known != nil && all.Version != 0
 	if i := slices.IndexFunc(all.Stored, func(s Stored) bool { return s.UID == uid }); i >= 0 {
 		r.backup, r.stored = all.Stored[i].Newest, all.Stored[i].Newest != nil || all.Stored[i].Copy == nil
-		r.storedHistory, r.archived = all.Stored[i].History, all.Stored[i].Archived
+		r.storedHistory, r.archived, r.condemned = all.Stored[i].History, all.Stored[i].Archived, all.Stored[i].Deleting
 	}
 	if !left.Record.KnowsUID() || left.Record.UID == uid {
 		r.sighted = left.Record.Sighted

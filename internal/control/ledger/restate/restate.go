@@ -74,6 +74,8 @@ type Stored struct {
 	History fleet.Revision
 	// Archived is the archive's last generation, if that is later than Copy's and Newest's.
 	Archived fleet.Generation
+	// Deleting is set if the store shows an order to delete it, and Copy does not.
+	Deleting bool
 }
 
 // Record returns what the ledger should say of a cluster, or false if there is no such cluster. left is

@@ -52,7 +52,7 @@ func (s Surveyor) readStore(ctx context.Context, all map[fleet.ClusterName]Findi
 			for _, h := range holdings {
 				archived, failed := s.Backups.ArchivedBeyond(ctx, h)
 				err = errors.Join(err, failed)
-				found.Stored = append(found.Stored, Stored{UID: h.UID, Copy: h.Copy, Newest: h.Newest, History: h.History, Archived: archived})
+				found.Stored = append(found.Stored, Stored{UID: h.UID, Copy: h.Copy, Newest: h.Newest, History: h.History, Archived: archived, Deleting: h.Deleting})
 				found.LeaseBounds[h.UID] = h.LeaseBound
 			}
 			mu.Lock()

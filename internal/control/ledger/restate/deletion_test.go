@@ -1,0 +1,47 @@
+package restate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+)
+
+func TestTheStoresWordOfADeletionOnlyBlocksAClusterThatHasVolumes(t *testing.T) {
+	live := fleet.RecordCopy{Fleet: "ours", Version: 40, Record: running(1, 3)}
+	last := live
+	last.Version, last.Record.Deleting, last.Record.Members = 90, true, nil
+	ended, begun := []Stored{{UID: uid, Copy: &last}}, []Stored{{UID: uid, Copy: &live, Deleting: true}}
+	for name, test := range map[string]struct {
+		left  fleet.Cluster
+		found Findings
+	}{
+		"it had begun":                       {nameOnly, Findings{Stored: begun, Volumes: whole(1, 3)}},
+		"it had begun, after an old ledger":  {live.Record, Findings{Stored: begun, Volumes: whole(1, 3)}},
+		"it ended elsewhere":                 {nameOnly, Findings{Stored: ended, Volumes: whole(1, 3)}},
+		"it ended, after an old ledger":      {live.Record, Findings{Stored: ended, Volumes: whole(1, 3)}},
+		"it ended, and the machines are off": {live.Record, Findings{Stored: ended, Volumes: []Finding{unread(1), unread(2), unread(3)}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := with(test.left, test.found)
+			require.Equal(t, uid, c.UID, "it was forgotten")
+			require.False(t, c.Deleting, "it is destroyed")
+			require.NotNil(t, c.Unproved, "it serves")
+			require.Contains(t, c.Unproved.Why, "requorum delete shop")
+			require.Len(t, c.Members, 3)
+			require.Equal(t, c.Unproved, with(c, test.found).Unproved, "a second look lifts nothing")
+			c.Deleting = true
+			require.True(t, with(c, test.found).Deleting, "a person's order stands")
+		})
+	}
+
+	t.Run("what a deletion left behind stays deleted, unless it has served since", func(t *testing.T) {
+		gaveUp := last
+		gaveUp.Record.Retired = []fleet.Retired{{Volume: vol(1)}, {Volume: vol(2)}, {Volume: vol(3)}}
+		found := Findings{Stored: []Stored{{UID: uid, Copy: &gaveUp}}, Volumes: whole(1, 3)}
+		require.Empty(t, with(nameOnly, found).UID)
+		found.Volumes[0].Copy = &fleet.RecordCopy{Fleet: "ours", Version: 2 * VersionsPerGeneration, Record: live.Record}
+		require.NotNil(t, with(nameOnly, found).Unproved)
+	})
+}

@@ -28,7 +28,7 @@ The third row is the only free one, and it leaves the window open. Sums cover th
 The last row is the least that this costs, since the prototype's second voter did not even run the read.
 
 So closing the window costs every call about a quarter more on loopback. Between zones it is a second round trip where there is now one. Every reply would also wait for the slower of two appliers.
-A lone voter would stay exempt, and a bug that both copies share would pass. The prototype also left out watches, streamed ranges and peers of an earlier release, and no whole fix is built. `TestACopyThatGoesWrongAsItRunsAnswersNobody` is an expected failure.
+A lone voter would stay exempt, and a bug that both copies share would pass. The prototype also left out watches, streamed ranges and peers of an earlier release, and no whole fix is built. `TestACopyThatGoesWrongAsItRunsAnswersNobody` was an expected failure until [a later fix](../bugs/a-wrong-copy-answered-until-it-was-compared.md).
 
 ## A limit: copies that are wrong alike
 

@@ -2,6 +2,7 @@
 package livegate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -32,6 +33,8 @@ type gated interface {
 	CommitNothing(context.Context) error
 	// Confirm does that only if a poll does not win.
 	Confirm(context.Context) error
+	// AwaitMatch returns when another voter has had the data that a reply was made from, or there is no other.
+	AwaitMatch(ctx context.Context, reply any) error
 }
 
 // Gate runs a gate in a process: it holds the calls, and proposes the barriers.
@@ -175,6 +178,16 @@ func (g *Gate) enter(ctx context.Context, need gate.Round) error {
 		return err
 	}
 	return g.pass(ctx, need)
+}
+
+// match comes before a reply's last check, since the gate may shut while it waits.
+func (g *Gate) match(ctx context.Context, reply any, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if err := g.etcd.AwaitMatch(ctx, reply); err != nil {
+		return cmp.Or(g.Shut(), err)
+	}
+	return nil
 }
 
 // Leave admits the reply to a call that has entered, or an event.

@@ -47,6 +47,9 @@ func (g *Gate) Unary(ctx context.Context, req any, _ *grpc.UnaryServerInfo, hand
 	}
 	readLocally(req)
 	reply, err := handler(context.WithValue(withoutLeader(ctx), TenantWrite{}, true), req) // etcd reads users and alarms by an entry
+	if shut := g.match(ctx, reply, Patience); shut != nil {
+		return nil, Refuse(ctx, shut)
+	}
 	if shut := g.Leave(ctx); shut != nil {
 		return nil, Refuse(ctx, shut)
 	}
@@ -100,11 +103,16 @@ func (g *Gate) write(ctx context.Context, req any, handler grpc.UnaryHandler) (a
 	if shut, ended := errors.AsType[shutError](context.Cause(running)); ended {
 		return nil, UnknownOutcome(shut)
 	}
-	if err == nil && g.try(&round, g.applied(round)) == nil {
-		return reply, nil
-	}
-	if err != nil && (status.Code(err) == codes.Unavailable || ctx.Err() != nil) && g.LeaseLeft() > 0 {
+	if err == nil {
+		g.applied(round)
+	} else if (status.Code(err) == codes.Unavailable || ctx.Err() != nil) && g.LeaseLeft() > 0 {
 		return nil, err // it shows nothing, and so needs no round
+	}
+	if shut := g.match(ctx, reply, Patience); shut != nil {
+		return nil, UnknownOutcome(shut)
+	}
+	if err == nil && g.try(&round, g.etcd.Terms()) == nil {
+		return reply, nil
 	}
 	// The term may have changed meanwhile, or etcd refused the write from its own state, which is a read.
 	if shut := g.pass(ctx, round); shut != nil {

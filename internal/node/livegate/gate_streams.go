@@ -3,6 +3,7 @@ package livegate
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -55,6 +56,7 @@ type gatedStream struct {
 	next    chan arrival
 	room    *semaphore.Weighted
 	watches WatchIDs
+	matched atomic.Bool
 }
 
 // arrival is a link in a stream's queue of requests. An idle stream so holds no buffer.
@@ -116,7 +118,23 @@ func (s *gatedStream) readAhead(kind protoreflect.MessageType, to chan<- arrival
 	}
 }
 
+// showsMore reports whether a message may show data that no earlier one's match covered.
+func (s *gatedStream) showsMore(m any) bool {
+	switch m.(type) {
+	case *pb.LeaseKeepAliveResponse: // it comes from the leader's memory, and a client that waited for it would give up its lease
+		return false
+	case *pb.SnapshotResponse, *pb.RangeStreamResponse: // all parts are of one revision
+		return !s.matched.Swap(true)
+	}
+	return true
+}
+
 func (s *gatedStream) SendMsg(m any) error {
+	if s.showsMore(m) {
+		if err := s.check(s.gate.match(s.ctx, m, StreamPatience)); err != nil {
+			return err
+		}
+	}
 	if err := s.check(s.gate.Leave(s.ctx)); err != nil {
 		return err
 	}

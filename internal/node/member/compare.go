@@ -197,24 +197,28 @@ func (m *member) compareWith(ctx context.Context, other fleet.MemberID) (sums.Ve
 	return verdict, theirs, err
 }
 
-func (m *member) compareOnce(ctx context.Context, other fleet.MemberID) (sums.Verdict, sample, error) {
+// sampleOf returns another member's, once this one has applied the same entry.
+func (m *member) sampleOf(ctx context.Context, other fleet.MemberID) (sample, error) {
 	peer, ok := m.node.membership().Find(other)
 	if !ok {
-		return sums.Unknown, sample{}, fleet.Refuse(fleet.NotFound, "%s is no member", other)
+		return sample{}, fleet.Refuse(fleet.NotFound, "%s is no member", other)
 	}
 	ask, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
 	theirs, err := askMark.Call(ask, m.peers, peerAddress(peer), peerOf(m.node.identity(), other))
 	if err != nil {
-		return sums.Unknown, sample{}, err
+		return sample{}, err
 	}
 	m.log.Load().held.hear(theirs.Archived)
 	ctx, cancel = context.WithTimeout(ctx, compareWait)
 	defer cancel()
-	select {
-	case <-m.node.ApplyWait(uint64(theirs.Index)):
-	case <-ctx.Done():
-		return sums.Unknown, sample{}, ctx.Err()
+	return theirs, m.node.awaitApplied(ctx, theirs.Index)
+}
+
+func (m *member) compareOnce(ctx context.Context, other fleet.MemberID) (sums.Verdict, sample, error) {
+	theirs, err := m.sampleOf(ctx, other)
+	if err != nil {
+		return sums.Unknown, sample{}, err
 	}
 	// The keys come first, since a copy that was adopted takes up the other's history.
 	db := m.node.sums.Backend()
@@ -226,7 +230,7 @@ func (m *member) compareOnce(ctx context.Context, other fleet.MemberID) (sums.Ve
 	verdict := db.Compare(theirs.Mark)
 	sweeping := verdict == sums.Same && !keys.Comparable(theirs.Keys)
 	m.node.sweeping.Store(sweeping)
-	if sweeping && (m.node.compared.Load() || !m.alikeOnceSwept(ctx, peer, theirs.Revision)) { // it is asked again
+	if sweeping && (m.node.compared.Load() || !m.alikeOnceSwept(ctx, other, theirs.Revision)) { // it is asked again
 		verdict = sums.Unknown
 	}
 	return verdict, theirs, nil

@@ -28,6 +28,8 @@ type standIn struct {
 	commitTime                        time.Duration
 	lost, barriers                    atomic.Int64
 	detached, deposed, barred, lapsed atomic.Bool
+	// matching, if set, is the wait for another voter's mark.
+	matching func(context.Context) error
 }
 
 func (e *standIn) View() gate.View {
@@ -43,6 +45,13 @@ func (e *standIn) Terms() gate.Terms {
 		return gate.Terms{Applied: 1, Current: 2}
 	}
 	return gate.Terms{Applied: 2, Current: 2}
+}
+
+func (e *standIn) AwaitMatch(ctx context.Context, _ any) error {
+	if e.matching != nil {
+		return e.matching(ctx)
+	}
+	return nil
 }
 
 func (e *standIn) Confirm(ctx context.Context) error { return e.CommitNothing(ctx) }
@@ -250,4 +259,20 @@ func TestASlowClusterIsGivenNoMoreBarriersThanReads(t *testing.T) {
 		}
 		require.EqualValues(t, 10, e.barriers.Load()-before)
 	})
+}
+
+func TestAReplyNeedsItsMatchAndThenAnOpenGate(t *testing.T) {
+	for _, req := range []any{&pb.RangeRequest{}, &pb.PutRequest{}} {
+		for _, result := range []error{nil, rpctypes.ErrGRPCLeaseNotFound} {
+			withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
+				never := func(ctx context.Context) error { <-ctx.Done(); return errUnmatched }
+				tooLate := func(context.Context) error { e.lapsed.Store(true); return nil }
+				for _, e.matching = range []func(context.Context) error{never, tooLate} {
+					reply, err := g.Unary(t.Context(), req, nil, func(context.Context, any) (any, error) { return "reply", result })
+					require.Nil(t, reply)
+					require.Equal(t, codes.Unavailable, status.Code(err))
+				}
+			})
+		}
+	}
 }

@@ -88,7 +88,7 @@ func Run(ctx context.Context, c Config) error {
 }
 
 func (m *member) run(ctx context.Context) error {
-	m.gate = livegate.New(m.node)
+	m.gate, m.node.port.matcher = livegate.New(m.node), newMatcher(m)
 	control, err1 := net.Listen("tcp", m.Address.Control)
 	clients, err2 := net.Listen("tcp", m.Address.Client)
 	peers, err3 := rpc.ListenForRaft(ctx, m.Address.Peer, rpc.RaftTimeout)
@@ -117,6 +117,7 @@ func (m *member) run(ctx context.Context) error {
 		go m.boundReplay(life)
 		go m.releaseLog(life)
 		go m.compareCopies(life)
+		go m.node.port.matcher.run(life)
 		go m.watchRoom(life)
 		go m.cancelDowngrade(life)
 		go cores.Fit(life)

@@ -17,8 +17,8 @@ import (
 
 func TestAnEarlierReleaseDropsAnOffer(t *testing.T) { require.True(t, raft.IsLocalMsg(offer)) }
 
-// The leader hears its follower late, so it learns of each commit well after the follower's client has.
-func TestAFollowerAnswersAWriteBeforeItsLeaderKnowsOfTheCommit(t *testing.T) {
+// The leader hears its follower late, so it learns of each commit well after the follower has.
+func TestAFollowerAppliesAWriteBeforeItsLeaderKnowsOfTheCommit(t *testing.T) {
 	t.Parallel()
 	const delay = 100 * time.Millisecond
 	c := newCluster(t)
@@ -39,12 +39,25 @@ func TestAFollowerAnswersAWriteBeforeItsLeaderKnowsOfTheCommit(t *testing.T) {
 	leader.run().await(func(s message.MemberState) bool { return s.Leader != 0 })
 	elect()
 	serve(time.Hour, members...)
-	client, status := follower.client(), pb.NewMaintenanceClient(leader.dial(c.tenant))
+	client := follower.client()
+	revisionAt := func(p *process) func() (int64, error) {
+		maintenance := pb.NewMaintenanceClient(p.dial(c.tenant))
+		return func() (int64, error) {
+			reply, err := maintenance.Status(c.context(), &pb.StatusRequest{})
+			return reply.GetHeader().GetRevision(), err
+		}
+	}
+	atFollower, atLeader := revisionAt(follower), revisionAt(leader)
 	require.Eventually(t, func() bool {
-		written := c.put(client, "k", "v")
+		before := c.put(client, "k", "v")
+		go client.Put(c.context(), "k", "v") //nolint:errcheck // its reply waits for the leader's mark
+		var written int64
+		for end := time.Now().Add(time.Second); written <= before && time.Now().Before(end); {
+			written, _ = atFollower()
+		}
 		time.Sleep(delay / 2)
-		reply, err := status.Status(c.context(), &pb.StatusRequest{})
-		return err == nil && reply.Header.Revision < written
+		known, err := atLeader()
+		return err == nil && known < written
 	}, soon, time.Millisecond)
 
 	// Another follower could pass on a call about the lease at once.

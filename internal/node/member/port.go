@@ -31,6 +31,7 @@ type raftPort struct {
 	knows   func(from fleet.MemberID, g fleet.Generation) bool
 	hearing hearing
 	polls   polls
+	matcher *matcher
 	leaders leaders
 	whole   wholeTerms
 	// forward sends a proposal to a peer, with no wait for Raft's loop.
@@ -161,7 +162,7 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 	if g == 0 || term != 0 && term.Generation() != g || term == 0 && from.Generation() != g && !p.knows(from, g) {
 		return nil
 	}
-	if p.hearing.ignores(from) || p.polls.hear(m) {
+	if p.hearing.ignores(from) || p.polls.hear(m) || p.matcher.hear(m) {
 		return nil
 	}
 	if m.GetType() == wakeUp {

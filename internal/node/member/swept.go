@@ -37,7 +37,11 @@ func (m *member) keysOnceSwept(through fleet.Revision) *sums.KeySum {
 }
 
 // alikeOnceSwept is for a revision that both have applied. A difference is left to the comparison after the compaction.
-func (m *member) alikeOnceSwept(ctx context.Context, peer fleet.Peer, through fleet.Revision) bool {
+func (m *member) alikeOnceSwept(ctx context.Context, other fleet.MemberID, through fleet.Revision) bool {
+	peer, ok := m.node.membership().Find(other)
+	if !ok {
+		return false
+	}
 	ours := make(chan *sums.KeySum, 1)
 	go func() { ours <- m.keysOnceSwept(through) }()
 	ctx, cancel := context.WithTimeout(ctx, markWait)

@@ -9,10 +9,12 @@ import (
 	"net/http"
 	"os/signal"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -20,8 +22,10 @@ import (
 	"go.etcd.io/etcd/server/v3/lease"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/lab/known"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -110,22 +114,62 @@ func runFaulty(ctx context.Context, c Config) error {
 
 func TestACopyThatGoesWrongAsItRunsAnswersNobody(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t)
-	members, wrong := c.form(2), c.create(fleet.AsEmpty)
-	cmd := wrong.command()
-	cmd.Env = append(cmd.Env, faulty+"=1")
-	wrong.launch(cmd).state()
-	serve(time.Hour, append(members, members[0].join(wrong))...)
-	c.put(wrong.client(), "balance", rightValue)
-	wrong.signal(syscall.SIGUSR2)
-	var result error
-	for deadline := time.Now().Add(soon); result == nil && !wrong.state().Corrupt; {
-		require.True(t, time.Now().Before(deadline), "the alarm is not raised")
-		if wrong.answersWith("balance", wrongValue) {
-			result = errors.New("it answers with a value that nobody wrote")
-		}
+	for role, place := range map[string]int{"leader": 0, "follower": 2} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			members := []*process{c.create(fleet.AsSource), c.create(fleet.AsEmpty), c.create(fleet.AsEmpty)}
+			for _, p := range members {
+				cmd := p.command()
+				cmd.Env = append(cmd.Env, faulty+"=1")
+				p.launch(cmd).state()
+			}
+			serve(time.Hour, members[0], members[0].join(members[1]), members[0].join(members[2]))
+			wrong := members[place]
+			client, kv := wrong.client(), pb.NewKVClient(wrong.dial(c.tenant))
+			c.put(client, "balance", rightValue)
+			watch := client.Watch(c.context(), "balance", clientv3.WithRev(1))
+			require.NotEmpty(t, (<-watch).Events)
+
+			ctx, stop := context.WithCancel(c.context())
+			var clients sync.WaitGroup
+			defer clients.Wait()
+			defer stop()
+			read := &pb.RangeRequest{Key: []byte("balance")}
+			for kind, ask := range map[string]func() (any, error){
+				"watch": func() (any, error) {
+					select {
+					case r := <-watch:
+						return r.Events, r.Err()
+					case <-ctx.Done():
+						return nil, ctx.Err()
+					}
+				},
+				"read": func() (any, error) { return kv.Range(ctx, read) },
+				"streamed read": func() (any, error) {
+					parts, err := kv.RangeStream(ctx, read)
+					if err != nil {
+						return nil, err
+					}
+					return parts.Recv()
+				},
+				"write": func() (any, error) {
+					return client.Txn(ctx).Then(clientv3.OpGet("balance"), clientv3.OpPut("k", "")).Commit()
+				},
+			} {
+				clients.Go(func() {
+					for pace.Sleep(ctx, time.Millisecond) {
+						reply, _ := ask() // a refusal is no wrong answer
+						if !assert.NotContains(t, fmt.Sprint(reply), wrongValue, "a %s gets a value that nobody wrote", kind) {
+							return
+						}
+					}
+				})
+			}
+			wrong.signal(syscall.SIGUSR2)
+			wrong.await(func(s message.MemberState) bool { return s.Corrupt })
+		})
 	}
-	known.Bug{Name: "limit-11", Symptom: "nobody wrote"}.Sometimes(t, result) // a comparison may come first
 }
 
 // Two copies are wrong alike, and the right one is away.

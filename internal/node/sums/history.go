@@ -23,6 +23,11 @@ const keptMarks = 4096
 // marks has one for each recent entry that changed anything, oldest first.
 type marks []Mark
 
+// through counts those up to an entry.
+func (m marks) through(index fleet.Index) int {
+	return sort.Search(len(m), func(i int) bool { return m[i].Index > index })
+}
+
 var replicated = []backend.Bucket{schema.Auth, schema.AuthUsers, schema.AuthRoles}
 
 // mark notes the table's state as that of an entry.
@@ -35,7 +40,7 @@ func (t *Table) mark(at fleet.Index) {
 	if n := len(t.marks); n > 0 && t.marks[n-1].State == m.State && t.marks[n-1].History == m.History {
 		return
 	} else if n == keptMarks+keptMarks/4 {
-		t.marks = slices.Delete(t.marks, 0, n-keptMarks)
+		t.marks, t.forgotten = slices.Delete(t.marks, 0, n-keptMarks), t.forgotten+Change(n-keptMarks)
 	}
 	t.marks = append(t.marks, m)
 }
@@ -48,7 +53,7 @@ func (t *Table) MarkAt(index fleet.Index) (Mark, bool) {
 }
 
 func (t *Table) markAt(index fleet.Index) (Mark, bool) {
-	later := sort.Search(len(t.marks), func(i int) bool { return t.marks[i].Index > index })
+	later := t.marks.through(index)
 	if later == 0 {
 		return Mark{}, false
 	}

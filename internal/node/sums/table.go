@@ -35,6 +35,9 @@ type Table struct {
 	// meanwhile. A reader may still see any of that, or no row.
 	earlier map[rowName][]checksum
 	marks   marks
+	// forgotten counts the marks that came before those.
+	forgotten Change
+	matched   Matched
 	// leases sums the leases' IDs. Their rows may differ between copies that stock etcd wrote: one entry can
 	// save the time left on many, and if it crashes part of the way through it does not do the rest.
 	leases uint64

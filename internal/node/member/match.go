@@ -1,0 +1,206 @@
+package member
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/pkg/v3/notify"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/gate"
+	"requorum/internal/node/pace"
+	"requorum/internal/node/sums"
+)
+
+// These borrow two types that Raft drops when they come from a peer, so a member of an earlier release is only silent.
+// A question's Index is an entry, and an answer's Context is a mark. Tests replace them.
+var (
+	markQuestion = raftpb.MsgStorageAppend
+	markAnswer   = raftpb.MsgStorageAppendResp
+)
+
+var errUnmatched = errors.New("no other voter has shown that it has the same data as this member")
+
+// matcher holds each reply back until another voter has shown the same mark as this copy. A copy that a bug has made wrong passes
+// its checksums, and would otherwise answer until it is compared. The matcher raises no alarm: that is left to the comparison.
+type matcher struct {
+	member *member
+	// wanted has a token while a reply may be waiting. progress has one after a match of a later change.
+	wanted, progress chan struct{}
+	// news tells the replies to look again.
+	news *notify.Notifier
+	// byCalls is set while questions get no match, as from an earlier release. callers has a *markCalls for each voter.
+	byCalls atomic.Bool
+	callers sync.Map
+}
+
+func newMatcher(m *member) *matcher {
+	return &matcher{member: m, wanted: make(chan struct{}, 1), progress: make(chan struct{}, 1), news: notify.NewNotifier()}
+}
+
+func leaveToken(in chan<- struct{}) {
+	select {
+	case in <- struct{}{}:
+	default:
+	}
+}
+
+// AwaitMatch returns once another voter has had all that a reply can show, or there is no other.
+func (n *node) AwaitMatch(ctx context.Context, reply any) error {
+	var db *sums.Backend
+	var shown sums.Change
+	// A stream sends one message at a time, so a busy watch would never keep up if each waited for the latest change.
+	events, _ := reply.(*pb.WatchResponse)
+	revision := fleet.Revision(events.GetHeader().GetRevision())
+	for {
+		news := n.port.matcher.news.Receive()
+		if current := n.sums.Backend(); current != db {
+			db = current
+			shown, _ = db.LastChange()
+		}
+		if matched := db.Matched(); shown <= matched.Change || revision > 0 && revision <= matched.Revision || len(n.port.matcher.member.otherVoters()) == 0 {
+			return nil
+		} else if n.Barred() {
+			return gate.ErrBarred
+		}
+		leaveToken(n.port.matcher.wanted)
+		select {
+		case <-news:
+		case <-ctx.Done():
+			return errUnmatched
+		}
+	}
+}
+
+// run asks one question at a time, which all replies share.
+func (x *matcher) run(ctx context.Context) {
+	for {
+		select {
+		case <-x.wanted:
+			x.askVoters(ctx)
+			x.news.Notify()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// askVoters returns at the first progress, when the voters may have changed, or when it is time to ask again.
+func (x *matcher) askVoters(life context.Context) {
+	m, changed := x.member, x.member.gate.Changed()
+	ctx, cancel := context.WithTimeout(life, askAgain)
+	defer cancel()
+	db := m.node.sums.Backend()
+	change, entry := db.LastChange()
+	if change <= db.Matched().Change || m.node.awaitApplied(ctx, entry) != nil {
+		return
+	}
+	if _, later := db.LastChange(); later <= fleet.Index(m.node.AppliedIndex()) { // the rest of its batch
+		entry = later
+	}
+	for _, voter := range m.otherVoters() {
+		x.send(voter, &raftpb.Message{Type: markQuestion.Enum(), Index: new(uint64(entry))})
+		if x.byCalls.Load() {
+			go x.call(life, voter)
+		}
+	}
+	select {
+	case <-x.progress:
+	case <-changed:
+	case <-ctx.Done():
+		x.byCalls.Store(true)
+	}
+}
+
+// send names the generation by a term, so that a member of any other ignores the message.
+func (x *matcher) send(to fleet.MemberID, m *raftpb.Message) {
+	n := x.member.node
+	if g := n.port.generation(); g != 0 {
+		m.From, m.To, m.Term = new(uint64(n.id())), new(uint64(to)), new(uint64(g.FirstTerm()))
+		n.links.Send([]*raftpb.Message{m})
+	}
+}
+
+// hear takes a message of this generation, and reports whether it was the matcher's.
+func (x *matcher) hear(m *raftpb.Message) bool {
+	switch m.GetType() {
+	case markQuestion:
+		go x.answer(fleet.MemberID(m.GetFrom()), fleet.Index(m.GetIndex()))
+	case markAnswer:
+		go func() { // Raft's messages must not wait for the table's lock
+			var theirs sums.Mark
+			if _, err := binary.Decode(m.Context, binary.BigEndian, &theirs); err == nil && x.match(theirs, nil) {
+				x.byCalls.Store(false)
+			}
+		}()
+	default:
+		return false
+	}
+	return true
+}
+
+// answer gives the mark of an entry. A member that is far behind it, or far past it, gives that of its own last one.
+func (x *matcher) answer(to fleet.MemberID, entry fleet.Index) {
+	n := x.member.node
+	ctx, cancel := context.WithTimeout(context.Background(), askAgain/2)
+	defer cancel()
+	behind := n.awaitApplied(ctx, entry) != nil
+	mark, ok := n.sums.Backend().MarkAt(entry)
+	if behind || !ok {
+		applied := fleet.Index(n.AppliedIndex()) // first, since an install replaces the backend
+		mark, ok = n.sums.Backend().MarkAt(applied)
+	}
+	if ok {
+		encoded, _ := binary.Append(nil, binary.BigEndian, mark) // it has only numbers
+		x.send(to, &raftpb.Message{Type: markAnswer.Enum(), Context: encoded})
+	}
+}
+
+func (x *matcher) match(theirs sums.Mark, keys *sums.KeySum) bool {
+	db := x.member.node.sums.Backend()
+	before := db.Matched()
+	same := db.Match(theirs, keys)
+	if db.Matched() != before {
+		leaveToken(x.progress)
+		x.news.Notify()
+	}
+	return same
+}
+
+// call asks as a comparison does, which every release answers. A voter has one call at a time, and one more that waits for its turn.
+// Each outlasts the replies that it was for, since to cancel it would cost the connection.
+func (x *matcher) call(life context.Context, voter fleet.MemberID) {
+	found, _ := x.callers.LoadOrStore(voter, new(markCalls))
+	c := found.(*markCalls)
+	if c.queued.Swap(true) {
+		return
+	}
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	c.queued.Store(false)
+	db := x.member.node.sums.Backend()
+	change, _ := db.LastChange()
+	brief, cancel := context.WithTimeout(life, askAgain)
+	defer cancel()
+	_ = pace.Poll(brief, func() (bool, error) { // or it is called again
+		if change > db.Matched().Change {
+			theirs, err := x.member.sampleOf(life, voter)
+			if err != nil {
+				<-brief.Done() // a dead voter is not dialled for each write
+				return false, err
+			}
+			x.match(theirs.Mark, theirs.Keys)
+		}
+		return change <= db.Matched().Change, nil
+	})
+}
+
+type markCalls struct {
+	turn   sync.Mutex
+	queued atomic.Bool
+}

@@ -52,7 +52,7 @@ func TestAMemberThatIsBehindAdmitsNoChangeThatAuthForbids(t *testing.T) {
 func TestAMemberThatCaughtUpBySnapshotJudgesTheQuotaByItsNewDatabase(t *testing.T) {
 	t.Parallel()
 	c, members := whole(t)
-	ctx, first, behind, value := t.Context(), members[0].client(), members[2], strings.Repeat("v", 1<<20)
+	ctx, first, behind, value := c.bulkContext(), members[0].client(), members[2], strings.Repeat("v", 1<<20)
 	for range 16 {
 		c.put(behind.client(), "k", value)
 	}

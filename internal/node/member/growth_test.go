@@ -41,7 +41,7 @@ func TestADatabaseThatOutgrowsItsShareOfTheDiskIsStoppedWithNoOperator(t *testin
 	require.NoError(t, os.WriteFile(filepath.Join(p.dataDir(), "..", smallDisk), fmt.Append(nil, size), 0o600))
 	p.kill()
 	serve(time.Hour, p.run())
-	client, ctx, value := p.client(), t.Context(), strings.Repeat("v", 1<<20)
+	client, ctx, value := p.client(), p.c.bulkContext(), strings.Repeat("v", 1<<20)
 	var err error
 	written := 0
 	for ; err == nil && written < size>>20; written++ {

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -19,7 +20,6 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -86,7 +86,11 @@ type process struct {
 	c      *cluster
 	cmd    *exec.Cmd
 	exited chan struct{}
+	// relay, if set, is where its peers dial it.
+	relay fleet.Address
 }
+
+func (p *process) peerURL() string { return cmp.Or(p.relay, p.Address).PeerURL() }
 
 func newCluster(t testing.TB) *cluster {
 	c := &cluster{t: t, dir: t.TempDir()}
@@ -173,7 +177,7 @@ func (p *process) rewrite(kind fleet.RewriteKind, origin fleet.Origin) *process 
 	g := p.Identity.Generation()
 	require.NoError(p.c.t, etcddir.Rewrite(p.dataDir(), etcddir.Target{
 		Kind: kind, IDs: walfile.IDsOf(p.Identity), Generation: g,
-		Name: string(p.Identity.Volume), PeerURL: p.Address.PeerURL(), Origin: origin,
+		Name: string(p.Identity.Volume), PeerURL: p.peerURL(), Origin: origin,
 	}))
 	p.writeManifest(volume.Manifest{Identity: p.Identity})
 	return p
@@ -223,6 +227,16 @@ func (p *process) run() *process {
 	return p
 }
 
+// runWith sets those variables in its environment.
+func (p *process) runWith(names ...string) *process {
+	cmd := p.command()
+	for _, name := range names {
+		cmd.Env = append(cmd.Env, name+"=1")
+	}
+	p.launch(cmd).state()
+	return p
+}
+
 func (p *process) kill() {
 	_ = p.cmd.Process.Kill() // it may have exited
 	<-p.exited
@@ -257,7 +271,7 @@ func (p *process) propose(proposal fleet.Proposal) error {
 // change asks a leader until it has made the change.
 func (p *process) change(kind fleet.ChangeKind, of *process) {
 	p.c.t.Helper()
-	change := fleet.Change{Kind: kind, Member: of.Identity.Member, URLs: []string{of.Address.PeerURL()}}
+	change := fleet.Change{Kind: kind, Member: of.Identity.Member, URLs: []string{of.peerURL()}}
 	asked := false
 	eventually(p.c.t, func() error {
 		from := p.state().Membership
@@ -304,17 +318,7 @@ func serve(lease time.Duration, members ...*process) {
 			if time.Since(began) >= soon {
 				p.c.t.Fatalf("it never became ready, and is %+v", p.state())
 			}
-			p.syncAgainIfSlow()
 		}
-	}
-}
-
-// syncAgainIfSlow stands in for an agent and a client. Readiness goes by the latest syncs as of the last look, and an idle member makes none.
-func (p *process) syncAgainIfSlow() {
-	if s, err := p.look(0); err == nil && s.Latency >= message.SickAfter {
-		conn := p.dial(p.c.tenant)
-		defer conn.Close()
-		_, _ = pb.NewKVClient(conn).Range(p.c.context(), &pb.RangeRequest{Key: key}) // an entry follows, whatever the answer
 	}
 }
 
@@ -355,8 +359,13 @@ func webClient(config *tls.Config) *http.Client {
 	return &http.Client{Timeout: soon, Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true, DisableKeepAlives: true}}
 }
 
-func (c *cluster) context() context.Context {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*soon)
+func (c *cluster) context() context.Context { return c.contextFor(2 * soon) }
+
+// bulkContext is for a load of thousands of writes.
+func (c *cluster) bulkContext() context.Context { return c.contextFor(10 * soon) }
+
+func (c *cluster) contextFor(limit time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	c.t.Cleanup(cancel)
 	return ctx
 }

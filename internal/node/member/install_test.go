@@ -82,7 +82,7 @@ func TestAMemberOutlivesAReadThatIsJudgedAfterAnInstallHasClosedItsDatabase(t *t
 // readDuringAnInstall returns the member that installs, which is started with env.
 func readDuringAnInstall(t *testing.T, env ...string) *process {
 	c, members := whole(t)
-	ctx, first, behind, marks := t.Context(), members[0].client(), members[2], t.TempDir()
+	ctx, first, behind, marks := c.bulkContext(), members[0].client(), members[2], t.TempDir()
 	behind.kill()
 	behind.Tuning.LogLevel = "info"
 	cmd := behind.command()

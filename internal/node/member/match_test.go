@@ -28,10 +28,7 @@ func TestRepliesAreMatchedByAVoterOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	require.True(t, raft.IsLocalMsg(markQuestion) && raft.IsLocalMsg(markAnswer), "an earlier release drops them")
 	c := newCluster(t)
-	current, earlier := c.form(1)[0], c.create(fleet.AsEmpty)
-	cmd := earlier.command()
-	cmd.Env = append(cmd.Env, unasked+"=1", endlessCompaction+"=1")
-	earlier.launch(cmd).state()
+	current, earlier := c.form(1)[0], c.create(fleet.AsEmpty).runWith(unasked, endlessCompaction)
 	serve(time.Hour, current, current.join(earlier))
 	client := current.client()
 	var puts []clientv3.Op

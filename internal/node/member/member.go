@@ -119,6 +119,7 @@ func (m *member) run(ctx context.Context) error {
 		go m.compareCopies(life)
 		go m.node.port.matcher.run(life)
 		go m.watchRoom(life)
+		go m.retimeIfIdle(life)
 		go m.cancelDowngrade(life)
 		go cores.Fit(life)
 		close(m.booted)

@@ -202,7 +202,7 @@ func TestAJoinerIsSentASnapshotAndHashesTheSame(t *testing.T) {
 	c := newCluster(t)
 	leader := c.form(1)[0]
 	serve(time.Hour, leader)
-	client, ctx := leader.client(), t.Context()
+	client, ctx := leader.client(), c.bulkContext()
 	var load errgroup.Group
 	load.SetLimit(200)
 	for i := range minKeptEntries + 500 {

@@ -9,6 +9,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/core/message"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 )
 
@@ -44,6 +45,27 @@ func (m *member) readiness(ctx context.Context, req api.ReadyRequest) (api.Readi
 		return api.IsSlow, nil
 	}
 	return api.IsReady, nil
+}
+
+// retimeAfter is long, since hundreds of members may share the disk that is slow.
+const retimeAfter = 10 * time.Second
+
+// retimeIfIdle has a member that was last seen to be slow make another sync. It goes by its latest ones, and if it is
+// idle it would otherwise stay slow for good.
+func (m *member) retimeIfIdle(ctx context.Context) {
+	var applied uint64
+	for since := time.Now(); pace.NextChore(ctx); {
+		slow := time.Duration(m.latency.Load()) >= message.SickAfter
+		if slow {
+			_, _ = m.stateOf(m.node.identity()) // only to note the latency, even if no agent asks
+		}
+		if now := m.node.AppliedIndex(); !slow || now != applied {
+			since, applied = time.Now(), now
+		} else if time.Since(since) >= retimeAfter && m.node.HasLeader() {
+			since = time.Now()
+			m.node.port.polls.endLull()
+		}
+	}
 }
 
 // isBeingCarried is true from a freeze until the gate opens in the next generation. Members that have only

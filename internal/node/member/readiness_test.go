@@ -1,19 +1,26 @@
 package member
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
+	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -53,6 +60,34 @@ func TestAMemberIsSlowWhileASnapshotArrives(t *testing.T) {
 	eventually(t, func() error { return errors.Join(errOf(send.Write([]byte{0})), says(api.IsSlow)) })
 	// The sender falls silent, and leaves its connection open.
 	eventually(t, func() error { return says(api.IsReady) })
+}
+
+// slowSync is set in the environment of a member that counts one very slow sync when it gets SIGUSR2.
+const slowSync = "TEST_SLOW_SYNC"
+
+func init() {
+	if os.Getenv(slowSync) == "" {
+		return
+	}
+	struck, _ := signal.NotifyContext(context.Background(), syscall.SIGUSR2)
+	timed := logSyncs
+	logSyncs = func() *dto.Metric {
+		all := timed()
+		if struck.Err() != nil {
+			*all.Histogram.SampleCount++
+			*all.Histogram.SampleSum += time.Hour.Seconds()
+		}
+		return all
+	}
+}
+
+func TestAnIdleMemberIsReadyAgainAfterOneSlowSync(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t).create(fleet.AsSource).runWith(slowSync)
+	serve(time.Hour, p)
+	p.signal(syscall.SIGUSR2)
+	p.await(func(s message.MemberState) bool { return s.Latency > time.Minute })
+	serve(time.Hour, p)
 }
 
 func TestATransferIsOverAsSoonAsItEnds(t *testing.T) {

@@ -75,7 +75,7 @@ func TestAMemberThatCaughtUpBySnapshotServesAnIdleCluster(t *testing.T) {
 	t.Parallel()
 	c, members := whole(t)
 	members[2].kill()
-	client, ctx := members[0].client(), t.Context()
+	client, ctx := members[0].client(), c.bulkContext()
 	var load errgroup.Group
 	load.SetLimit(200)
 	for i := range minKeptEntries + 500 {

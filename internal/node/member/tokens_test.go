@@ -153,7 +153,11 @@ func TestAnEventOnAQuietWatchRevivesNoToken(t *testing.T) {
 
 // login returns a context with a new token of root's.
 func (p *process) login() context.Context {
-	reply, err := p.client().Authenticate(p.c.context(), "root", "secret")
+	auth, ctx, root := pb.NewAuthClient(p.dial(p.c.tenant)), p.c.context(), &pb.AuthenticateRequest{Name: "root", Password: "secret"}
+	reply, err := auth.Authenticate(ctx, root)
+	for status.Code(err) == codes.Unavailable && pace.Sleep(ctx, askAgain) { // as from a starved member that has just started
+		reply, err = auth.Authenticate(ctx, root)
+	}
 	require.NoError(p.c.t, err)
 	return metadata.AppendToOutgoingContext(p.c.t.Context(), rpctypes.TokenFieldNameGRPC, reply.Token)
 }
@@ -223,7 +227,7 @@ func TestATokenThatEndedWithAuthStaysEndedAtAMemberThatCaughtUpBySnapshot(t *tes
 		return errOf(pb.NewKVClient(behind.dial(c.tenant)).Range(old, &pb.RangeRequest{Key: key}))
 	})
 	behind.signal(syscall.SIGSTOP)
-	root, ctx := pb.NewKVClient(members[0].dial(c.user("root"))), t.Context()
+	root, ctx := pb.NewKVClient(members[0].dial(c.user("root"))), c.bulkContext()
 	var load errgroup.Group
 	load.SetLimit(200)
 	for range minKeptEntries + 1500 {
@@ -272,7 +276,6 @@ func TestNoTokenOutlivesAnOverride(t *testing.T) {
 	old := p.login()
 	p = c.restore(p)
 	serve(time.Hour, p)
-	eventually(t, func() error { return errOf(p.client().Authenticate(c.context(), "root", "secret")) })
 	p.requireTakesOnly(p.login(), old)
 }
 

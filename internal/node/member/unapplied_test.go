@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcddir"
@@ -51,10 +53,19 @@ func TestAFollowerRefusesEntriesOnlyWhileItsApplierHasTooMany(t *testing.T) {
 	require.False(t, u.refuses(entries), "etcd counts a snapshot as applied only with the next entry")
 }
 
+// dropsNothing is set in the environment of a lone leader, which might otherwise take a second without CPU for dropped proposals.
+const dropsNothing = "TEST_DROPS_NOTHING"
+
+func init() {
+	if os.Getenv(dropsNothing) != "" {
+		droppedAfter = time.Hour
+	}
+}
+
 func TestWritersWaitForALeaderThatIsSlowToApply(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	p := c.form(1)[0]
+	p := c.create(fleet.AsSource).runWith(dropsNothing)
 	serve(time.Hour, p)
 	client := p.client()
 	for batch := range 300 {

@@ -12,7 +12,8 @@ import (
 )
 
 // droppedAfter is how long Raft's loop must be idle to show that it has nothing to save. Raft drops proposals without a word.
-const droppedAfter = time.Second
+// Tests lengthen it.
+var droppedAfter = time.Second
 
 // unsaved stands before Raft, and counts the proposals that have yet to reach the log. Without it, any number that
 // arrive together would pass the bound on unapplied entries.

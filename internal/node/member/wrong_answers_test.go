@@ -120,9 +120,7 @@ func TestACopyThatGoesWrongAsItRunsAnswersNobody(t *testing.T) {
 			c := newCluster(t)
 			members := []*process{c.create(fleet.AsSource), c.create(fleet.AsEmpty), c.create(fleet.AsEmpty)}
 			for _, p := range members {
-				cmd := p.command()
-				cmd.Env = append(cmd.Env, faulty+"=1")
-				p.launch(cmd).state()
+				p.runWith(faulty)
 			}
 			serve(time.Hour, members[0], members[0].join(members[1]), members[0].join(members[2]))
 			wrong := members[place]

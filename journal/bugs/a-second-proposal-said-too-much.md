@@ -23,6 +23,8 @@ All but L are then lost, and a person overrides. L's disk is the same in both ru
 
 The runs differ only if F tells somebody outside the cluster, before it answers, where L's term ended. The ledger could hold that, and an override could cut L's log there. That is not built. It would shorten logs in an override, and the answer would still be withheld while the ledger is down.
 
+So while the ledger is down, no design has all three of these: an override keeps every acknowledged write that its source holds, an election fails no call, and no reply is contradicted. The same two runs hold for the values that a reply names, and for its revision, which every reply has. The first is kept whole. The second gives way for a refusal or a branch, and the third for values and revisions.
+
 **What remains.** After such an override, a write has another revision than its reply named, and may have replaced other values.
 
-**Tests.** `TestNoKindOfWriteIsRefusedWhileALostLeaderMayHaveLoggedIt`, `TestASecondProposalIsAnsweredOnlyIfTheFirstCanWriteNothingElse`, and two weakened forms of rule 20.
+**Tests.** `TestNoKindOfWriteIsRefusedWhileALostLeaderMayHaveLoggedIt`, `TestASecondProposalIsAnsweredOnlyIfTheFirstCanWriteNothingElse`, and two weakened forms of rule 20. `TestAWriteThatOutlastsAnOverrideReplacedWhatItsReplyNamed` shows what remains, as an expected failure.

@@ -64,8 +64,7 @@ func (u user) cutOver(old *oldCluster, m *mover) {
 	u.t.Log(u.run("adopt", "cutover", "shop"))
 	m.check(u.dialShop("", "--user", "root"))
 	for i := range old.members {
-		old.kill(i)
-		old.start(i)
+		old.restartAfterCutover(i)
 	}
 	u.run("verify", "shop")
 	for range 2 {

@@ -75,6 +75,6 @@ func TestTheArchiveGoesOnWithItsTimesWhileTheLeadersAgentIsDown(t *testing.T) {
 	resumeFollowers()
 	resumeLeader()
 	u.run("restore", "shop", "--to-time", between.Format(time.RFC3339Nano), "--as", "timed")
-	got, _ := u.contents("timed")
+	got, _ := u.contentsNow("timed")
 	require.Equal(t, want, got)
 }

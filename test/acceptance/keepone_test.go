@@ -21,6 +21,6 @@ func TestARestoreIsUndoneThoughOnlyOneBackupIsKept(t *testing.T) {
 	u.run("backup", "shop")
 
 	restore(last)
-	got, _ := u.contents("shop")
+	got, _ := u.contentsNow("shop")
 	require.Equal(t, map[string]string{"first": "value", "wanted": "value"}, got)
 }

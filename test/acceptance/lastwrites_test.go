@@ -43,6 +43,6 @@ func TestADeletionStoresTheWritesThatFollowItsLastBackup(t *testing.T) {
 	require.NoError(t, os.WriteFile(mark, nil, 0o600))
 	left(0)
 	u.run("restore", "shop", "--uid", string(deleted.UID), "--latest", "--as", "back")
-	got, _ := u.contents("back")
+	got, _ := u.contentsNow("back")
 	require.Equal(t, want, got)
 }

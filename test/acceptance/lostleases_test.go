@@ -97,7 +97,7 @@ func TestARestoreEndsALongLeaseThatWasReleased(t *testing.T) {
 	require.Contains(t, out, "may then have two holders")
 	u.eventually(func(t *assert.CollectT) { require.NoError(t, u.grantOnce(etcd, time.Hour)) })
 	require.Greater(t, time.Since(began), shortened)
-	left, _ := u.contents("shop")
+	left, _ := u.contentsNow("shop")
 	require.Empty(t, left)
 	require.True(t, report[[]fleet.Override](t, u, "overrides")[0].ShortensWait)
 }
@@ -121,6 +121,6 @@ func TestARestoreKeepsAShortLeasesKeysIfItIsToldTo(t *testing.T) {
 	_, point := u.hold(u.etcd(), "key", time.Minute)
 	out := u.run("restore", "shop", "--to-revision", fmt.Sprint(point), "--accept-data-loss", "--reason", "a mistake", "--revoke-leases", "0s")
 	require.Contains(t, out, "ends no lease")
-	left, _ := u.contents("shop")
+	left, _ := u.contentsNow("shop")
 	require.Equal(t, map[string]string{"key": "mine"}, left)
 }

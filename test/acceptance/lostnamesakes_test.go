@@ -72,7 +72,7 @@ func TestAPersonChoosesBetweenTwoFleetsNamesakes(t *testing.T) {
 	u := up(t, siteOn(store)+"clusters: []")
 	require.Contains(t, u.isRefused(restoreLostSite...), uid)
 	u.run(append([]string{"restore", "shop", "--uid", uid}, restoreLostSite[2:]...)...)
-	got, _ := u.contents("shop")
+	got, _ := u.contentsNow("shop")
 	require.Equal(t, want, got)
 	require.Equal(t, 9, report[access.Explanation](t, u, "explain", "shop").Record.Spec.Priority)
 
@@ -117,7 +117,7 @@ func TestTheLatestOfALostSiteIsAllThatTheStoreShows(t *testing.T) {
 	}
 	u := up(t, siteOn(dir)+"clusters: []")
 	u.run("restore", "shop", "--uid", string(c.UID), "--latest", "--as", "whole")
-	got, _ := u.contents("whole")
+	got, _ := u.contentsNow("whole")
 	require.Equal(t, want, got)
 
 	sound, err := store.Segments(ctx, c)

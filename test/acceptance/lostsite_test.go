@@ -76,7 +76,7 @@ func TestANewFleetOnALostOnesStoreOpensNoEmptyNamesake(t *testing.T) {
 	require.Contains(t, out, "--confirm-stopped")
 
 	must(t, exec.Command("sh", "-c", u.binary+" "+printed[1]))
-	got, revision := u.contents("shop")
+	got, revision := u.contentsNow("shop")
 	require.Equal(t, want, got)
 	require.Greater(t, revision, reached)
 	u.run("backup", "shop")

@@ -105,7 +105,13 @@ func (o *oldCluster) start(i int) {
 
 func (o *oldCluster) kill(i int) {
 	require.NoError(o.u.t, o.members[i].Process.Kill())
-	_ = o.members[i].Wait() // a cutover may have stopped it first
+	require.Error(o.u.t, o.members[i].Wait(), "it had ended by itself")
+}
+
+func (o *oldCluster) restartAfterCutover(i int) {
+	require.NoError(o.u.t, o.members[i].Process.Kill())
+	_ = o.members[i].Wait() // the cutover may have stopped it first
+	o.start(i)
 }
 
 func (o *oldCluster) enableAuth() {

@@ -36,15 +36,21 @@ func (u user) client(name string) *clientv3.Client {
 	return client
 }
 
-// contents returns a cluster's keys and values, and its revision.
-func (u user) contents(name string) (map[string]string, int64) {
-	var reply *clientv3.GetResponse
+// contents returns a cluster's keys and values, and its revision. It waits out an election or a recovery.
+func (u user) contents(name string) (all map[string]string, revision int64) {
 	etcd := u.client(name)
-	u.eventually(func(t *assert.CollectT) { // an election or a recovery may come between
-		var err error
-		reply, err = etcd.Get(u.t.Context(), "", clientv3.WithPrefix())
-		require.NoError(t, err)
-	})
+	u.eventually(func(t *assert.CollectT) { all, revision = u.readAll(t, etcd) })
+	return all, revision
+}
+
+// contentsNow asks only once, since a cluster must serve as soon as its restore has returned.
+func (u user) contentsNow(name string) (map[string]string, int64) {
+	return u.readAll(u.t, u.client(name))
+}
+
+func (u user) readAll(t require.TestingT, etcd *clientv3.Client) (map[string]string, int64) {
+	reply, err := etcd.Get(u.t.Context(), "", clientv3.WithPrefix())
+	require.NoError(t, err)
 	all := map[string]string{}
 	for _, kv := range reply.Kvs {
 		all[string(kv.Key)] = string(kv.Value)
@@ -92,7 +98,7 @@ func TestDeletedAndCompactedKeysComeBackFromAcrossAHotRecovery(t *testing.T) {
 	require.NoError(t, err)
 	u.run("restore", "shop", "--to-time", beforeTheMistake.Format(time.RFC3339Nano), "--as", "timed")
 	for name, want := range map[string][]any{"early": {early, earlyRevision}, "timed": {whole, wholeRevision}} {
-		keys, revision := u.contents(name)
+		keys, revision := u.contentsNow(name)
 		require.Equal(t, want, []any{keys, revision}, name)
 	}
 
@@ -124,7 +130,7 @@ func TestDeletedAndCompactedKeysComeBackFromAcrossAHotRecovery(t *testing.T) {
 	require.NoError(t, os.WriteFile(segments[0], sound, 0o600))
 
 	u.run(append([]string{"restore", "shop"}, inPlace...)...)
-	keys, revision := u.contents("shop")
+	keys, revision := u.contentsNow("shop")
 	require.Equal(t, whole, keys)
 	require.Greater(t, revision, deleted.Header.Revision)
 	require.Contains(t, u.run("overrides"), "a mistaken delete")
@@ -136,9 +142,9 @@ func TestDeletedAndCompactedKeysComeBackFromAcrossAHotRecovery(t *testing.T) {
 	latest, latestRevision := u.contents("shop")
 	u.run("restore", "shop", "--to-revision", fmt.Sprint(latestRevision), "--as", "latest")
 	u.run("restore", "shop", "--to-revision", fmt.Sprint(deleted.Header.Revision), "--as", "undone")
-	keys, _ = u.contents("latest")
+	keys, _ = u.contentsNow("latest")
 	require.Equal(t, latest, keys)
-	keys, _ = u.contents("undone")
+	keys, _ = u.contentsNow("undone")
 	require.Empty(t, keys)
 	require.Len(t, eras(t), 2)
 	var fields map[string]any
@@ -173,7 +179,7 @@ func TestAClusterThatLostEveryVolumeIsRestoredFromItsArchiveAlone(t *testing.T) 
 	u.await(message.Blocked, 1)
 	require.Contains(t, u.run("plan", "shop"), fmt.Sprint("restore shop --to-revision ", revision))
 	u.run("restore", "shop", "--to-revision", fmt.Sprint(revision), "--accept-data-loss", "--confirm-stopped", "--reason", "the zone is gone")
-	got, _ := u.contents("shop")
+	got, _ := u.contentsNow("shop")
 	require.Equal(t, want, got)
 	u.run("audit")
 }
@@ -233,8 +239,8 @@ func TestARestoreMatchesTheClustersOwnHistoryAfterFaultsUnderLoad(t *testing.T) 
 	stop()
 	uid := report[struct{ UID string }](t, u, "delete", "shop", "--destroy-data").UID
 	u.run("restore", "shop", "--uid", uid, "--to-revision", fmt.Sprint(revisions[0]), "--as", "deleted")
-	want, _ := u.contents("at0")
-	got, _ := u.contents("deleted")
+	want, _ := u.contentsNow("at0")
+	got, _ := u.contentsNow("deleted")
 	require.Equal(t, want, got)
 }
 

@@ -52,7 +52,7 @@ func TestOneCommandRestoresALostSite(t *testing.T) {
 
 	done := report[[]struct{ Cluster string }](t, u, restoreAll...)
 	require.Equal(t, []struct{ Cluster string }{{"shop"}, {"bank"}}, done)
-	got, _ := u.contents("shop")
+	got, _ := u.contentsNow("shop")
 	require.Equal(t, want, got)
 	require.Equal(t, 7, report[access.Explanation](t, u, "explain", "shop").Record.Spec.Priority)
 	require.Len(t, report[[]fleet.Override](t, u, "overrides"), 2)

@@ -71,7 +71,7 @@ func TestARestoredClusterIsRestoredFromItsArchiveBeforeItsFirstBackup(t *testing
 		require.Equal(c, revision, max(plan.GuaranteedRevision, plan.ArchivedRevision))
 	})
 	u.run("restore", "shop", "--to-revision", fmt.Sprint(revision), "--accept-data-loss", "--confirm-stopped", "--reason", "the volumes are gone")
-	got, _ := u.contents("shop")
+	got, _ := u.contentsNow("shop")
 	require.Equal(t, want, got)
 	u.run("audit")
 }

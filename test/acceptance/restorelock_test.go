@@ -24,7 +24,7 @@ func TestARestoreWaitsForTheHolderOfALockThatItGivesUp(t *testing.T) {
 
 	u.run("restore", "shop", "--to-revision", strconv.FormatInt(before.Header.Revision, 10), "--accept-data-loss", "--reason", "a mistake")
 	u.refusesLeases(etcd, lockLife-time.Since(granted))
-	left, _ := u.contents("shop")
+	left, _ := u.contentsNow("shop")
 	require.NotContains(t, left, "lock")
 	u.run("audit")
 }

@@ -65,7 +65,7 @@ func TestTheArchiveHasNoGapThoughEveryMemberWasReplacedWhileTheStoreWasAway(t *t
 		require.Empty(c, report[access.Explanation](c, u, "explain", "shop").Record.Retired)
 	})
 	u.run("restore", "shop", "--to-revision", fmt.Sprint(revision), "--as", "then")
-	got, _ := u.contents("then")
+	got, _ := u.contentsNow("then")
 	require.Equal(t, want, got)
 
 	// No copy has the first entries any more, so only a snapshot closes this gap.

@@ -37,7 +37,7 @@ func TestAnOldRecordThatCannotBeReadStopsNoListingPlanOrRestore(t *testing.T) {
 		require.Equal(t, last, max(plan.ArchivedRevision, int64(plan.Block.GuaranteedRevision)))
 	})
 	u.run("restore", "shop", "--to-revision", fmt.Sprint(last), "--accept-data-loss", "--confirm-stopped", "--reason", "the volumes are gone")
-	got, _ := u.contents("shop")
+	got, _ := u.contentsNow("shop")
 	require.Equal(t, map[string]string{"first": "value", "second": "value", "third": "value"}, got)
 }
 

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -71,6 +70,9 @@ func running(t testing.TB, replicas int) *bed {
 	b := newBed(t, replicas)
 	b.start(b.all()...)
 	b.ready(b.all()...)
+	for _, s := range b.stores { // on a starved machine, the first election can outlast a call
+		require.Eventually(t, func() bool { return s.Sync(t.Context()) == nil }, patience, time.Millisecond)
+	}
 	return b
 }
 
@@ -140,23 +142,9 @@ func newRecord(name string) Record {
 	return Record{Cluster: fleet.NewCluster(fleet.ClusterUID("uid-"+name), fleet.Spec{Name: fleet.ClusterName(name), Members: 3})}
 }
 
-// answered repeats a call that times out, since on a starved machine an election or a takeover can outlast one.
-func answered(call func(again bool) error) error {
-	deadline, err := time.Now().Add(patience), call(false)
-	for errors.Is(err, context.DeadlineExceeded) && time.Now().Before(deadline) {
-		err = call(true)
-	}
-	return err
-}
-
-func (b *bed) put(replica int, name string) (r Record) {
+func (b *bed) put(replica int, name string) Record {
 	b.t.Helper()
-	require.NoError(b.t, answered(func(again bool) (err error) {
-		r, err = b.stores[replica].Put(b.t.Context(), newRecord(name), nil)
-		if again && fleet.ReasonOf(err) == fleet.Mismatch { // an earlier try took effect
-			r, err = b.stores[replica].Get(b.t.Context(), fleet.ClusterName(name))
-		}
-		return err
-	}))
+	r, err := b.stores[replica].Put(b.t.Context(), newRecord(name), nil)
+	require.NoError(b.t, err)
 	return r
 }

@@ -90,7 +90,7 @@ func (b *bed) holds(names ...string) {
 	b.t.Helper()
 	for i, s := range b.stores {
 		for _, name := range names {
-			err := answered(func(bool) error { _, err := s.Get(b.t.Context(), fleet.ClusterName(name)); return err })
+			_, err := s.Get(b.t.Context(), fleet.ClusterName(name))
 			require.NoError(b.t, err, "op%d lacks %s", i, name)
 		}
 	}

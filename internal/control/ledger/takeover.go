@@ -44,7 +44,7 @@ func (s *Store) keepWatch(ctx context.Context) {
 	var tried fleet.Epoch
 	for led := time.Now(); len(r.peers) > 1 && beat.Next(ctx, stepEvery); {
 		server := r.state.Load().server
-		leaderless := server == nil || server.Leader() == 0
+		leaderless := !r.hasLeader(server)
 		// One that begins a generation is its only voter, so to take it over would only make it start again.
 		if m := r.notes.get(); !leaderless || r.barred(m) != "" || m.Begins != 0 {
 			led, leaderless = time.Now(), false
@@ -62,6 +62,19 @@ func (s *Store) keepWatch(ctx context.Context) {
 			pause(ctx, stepEvery+rand.N(2*stepEvery))
 		}
 	}
+}
+
+// hasLeader takes Raft's word for a voter. A learner never campaigns, so Raft has it keep a dead leader for good.
+func (r *replica) hasLeader(server *etcdserver.EtcdServer) bool {
+	if server == nil || server.Leader() == 0 {
+		return false
+	}
+	seat := r.seatOf(server, r.self)
+	if leads(server) || seat.ID == fleet.MemberID(server.MemberID()) && !seat.Learner {
+		return true
+	}
+	_, _, answers := r.leader()
+	return answers
 }
 
 // latestEpoch looks for a takeover before a replica starts. Replicas that were taken over would otherwise elect a leader and
@@ -145,7 +158,7 @@ func (s *Store) takeOver(ctx context.Context, leading bool, tried *fleet.Epoch) 
 	// Meanwhile it may have found a leader, have rejoined, or have lost to a rival, whose new ledger its seals would stop.
 	m := r.notes.get()
 	overtaken := m.Member != member || r.barred(m) != "" || r.newestGeneration() > newest
-	if server := r.state.Load().server; overtaken || !leading && server != nil && server.Leader() != 0 {
+	if overtaken || !leading && r.hasLeader(r.state.Load().server) {
 		return nil
 	} else if err != nil {
 		return err

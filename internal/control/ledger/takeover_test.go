@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -91,7 +92,8 @@ func (s *site) settles(places int) {
 				require.True(t, v != nil && v.Heirs.Store && v.Heirs.IDs[store.replica.self] == store.own.ID())
 				require.Len(t, v.Places.Now, places)
 				stored, err := store.chains.claim(s.t.Context(), api.ClaimRequest{}, false)
-				require.False(t, err != nil || stored.Blank())
+				require.NoError(t, err)
+				require.False(t, stored.Blank(), "the store has no note")
 				require.NoError(t, store.Sync(s.t.Context()))
 			}
 		}
@@ -307,6 +309,7 @@ func TestARescueOfTheDisksThatATakeoverLeftBehindLosesNothing(t *testing.T) {
 	require.NoError(t, err)
 	s.start(1, 2)
 	require.Eventually(t, func() bool { return s.stores[2].replica.notes.get().Member.Generation() > rescued.Generation }, patience, 10*time.Millisecond)
+	require.NoError(t, s.stores[2].Sync(t.Context()))
 	s.has(2, a)
 }
 
@@ -323,7 +326,7 @@ func TestARescuedReplicaTakesNothingFromALedgerThatWorks(t *testing.T) {
 	s.start(2)
 	tried := fleet.Epoch(math.MaxUint32) // so that no seal is a rival's, as once the working ledger has reached its own holder
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		require.ErrorContains(c, s.stores[2].takeOver(t.Context(), true, &tried), "hear from a ledger that runs")
+		require.ErrorContains(c, s.stores[2].takeOver(t.Context(), true, &tried), "from a ledger that runs")
 	}, patience, 10*time.Millisecond)
 	require.Equal(t, fleet.Epoch(math.MaxUint32), tried, "it set out to seal them")
 	s.hearQuorum.Store(false)
@@ -481,4 +484,25 @@ func TestAStoreThatStopsBreakingTiesStaysAPlace(t *testing.T) {
 	s.away[1].Store(true)
 	s.stop(1)
 	s.has(2, s.put(0, "a"))
+}
+
+// Raft has a learner keep its leader for good, since it never campaigns.
+func TestALearnerTakesOverFromALoneVoterThatDies(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, 3)
+	s.stop(1, 2)
+	s.has(0)
+	voter, dir := s.stores[0].replica, directory(s.configs[1].Dir)
+	barPromotion := sync.OnceFunc(voter.changing.Lock)
+	s.configs[1].beforeEtcd = func() {
+		if m, _ := dir.read(); m.Member.Generation() == voter.notes.get().Member.Generation() {
+			barPromotion()
+		}
+	}
+	s.start(1)
+	a := s.put(0, "a")
+	s.has(1, a)
+	s.settles(4)
+	s.stop(0)
+	s.has(1, a)
 }

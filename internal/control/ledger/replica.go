@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
@@ -328,7 +327,8 @@ func (r *replica) run(ctx context.Context) error {
 		r.idle(true, "can't start: "+err.Error())
 		return err
 	}
-	running := state{server: server, raft: etcdhttp.NewPeerHandler(server.Logger(), server), witness: true}
+	handler, closing := newPeerHandler(server)
+	running := state{server: server, raft: handler, witness: true}
 	running.floor = floor{m.Member, fleet.Floor{Starts: m.Starts}}
 	r.state.Store(new(running))
 	slog.Info("the ledger's replica runs", "operator", r.self, "member", m.Member, "starts", m.Starts)
@@ -339,6 +339,7 @@ func (r *replica) run(ctx context.Context) error {
 		r.state.Store(&state{why: "is stopping"})
 		cancel()
 		upkeep.Wait() // it uses the database, which the stop closes
+		closing()
 		server.HardStop()
 		wg.Wait()
 		r.open.Store(nil)

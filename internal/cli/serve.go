@@ -92,7 +92,7 @@ func serveMachine(ctx context.Context, command *cobra.Command, site hosts.Site, 
 	if err != nil {
 		return err
 	}
-	disks.Lost = seekOperators(p, creds)
+	disks.Lost, disks.CheckOwner = seekOperators(p, creds), agent.CheckOwner
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, life := errgroup.WithContext(life)

@@ -12,7 +12,7 @@ Otherwise, or with no certificate, a volume that would have had the freshest log
 
 **Cost.** A recovery from stopped members can leave the dead leader's volume until the cluster is deleted. `explain` names it. No incident is raised, since no loss is known.
 
-**Not done.** The tail still goes if its volume rejoins the cluster or has lost its database, or if it is in a late mirror that the recovery did not need. Raft cuts the same tail when B and C merely elect a leader,
+**Not done then, and [fixed since](a-tail-went-with-a-rejoin.md).** The tail still goes if its volume rejoins the cluster or has lost its database, or if it is in a late mirror that the recovery did not need. Raft cuts the same tail when B and C merely elect a leader,
 so closing this means saving every tail that any member cuts. A mirror that testified is trusted not to have undone the write.
 
 **Tests.** `plan` `TestARetiredVolumeWhoseTailMayHaveBeenAcknowledgedIsKept`, `TestATailIsRuledOutOnlyByAMajorityThatNeverStopped`, `TestARetiredVolumeIsKeptIfARebuildForgotWhatFollowedIt` and

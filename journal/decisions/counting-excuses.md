@@ -18,4 +18,6 @@ A change to the planner moved the draws, and two disasters then failed.
 | 4662 | A volume was swapped for another tenant's after its agent had cleared it, 3 ms before the call to the scheduler. Nothing can check later than that | Excused and counted, if the agent saw the cluster's own data within the last second |
 | 3541 | The ledger went back with all its floors to before an opening, and that generation's only volume was swapped away. The old ledger abandoned it, and discarded its mirror | That decision already ended a run as a limit, but its discards were checked first. They are now checked after |
 
+Both excuses have since been removed, with fixes for [the swap](../bugs/a-swap-just-before-a-deletion.md) and [the mirror](../bugs/an-old-ledger-discarded-a-mirror.md).
+
 The second mirror was discarded unread. Reading it would not have helped, since testimony does not tell a tenant's write from the entries of a generation that never opened.

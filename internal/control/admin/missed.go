@@ -6,6 +6,9 @@ import (
 	"slices"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
+	"requorum/internal/wire/api"
 )
 
 // withMissedWrites names the clusters that have writes which a recovery missed, and no person has seen.
@@ -27,6 +30,21 @@ func lossOf(c fleet.Cluster, m fleet.Mirror) (_ fleet.Loss, found bool) {
 		return fleet.Loss{Opened: g, Override: m.Bypassed.By, Kept: m.Bypassed.Kept}, true
 	}
 	return loss, overridden && (m.Keep || g == c.Opened)
+}
+
+// tailLoss is lossOf for a kept volume, if its log goes on past the history that a recovery chose.
+func (s *Server) tailLoss(ctx context.Context, history api.History, ref message.VolumeRef, world storage) (_ fleet.Loss, found bool) {
+	if !slices.ContainsFunc(history.Certificates, func(c fleet.Certificate) bool { return c.Origin.After != 0 && c.Origin.Kind() == fleet.SameHistory }) {
+		return fleet.Loss{}, false
+	}
+	machine, err := s.reach(ctx, ref, world)
+	var log api.OldLog
+	if err == nil {
+		log, err = api.ReadOldCommit.Call(ctx, s.Agents, machine.Agent, ref)
+	}
+	g := log.Last.Term.Generation()
+	end := plan.EndingOf(ref.UID, g, history.Certificates)
+	return fleet.Loss{Opened: g, Override: end.By, Kept: end.Kept}, err == nil && end.By != 0 && !end.Abandoned && log.Last.Compare(end.Kept.Last) > 0
 }
 
 // noteSalvaged ends the incident of a mirror whose writes have been printed.

@@ -139,7 +139,11 @@ func (s *Server) examineOnMachines(ctx context.Context, name fleet.ClusterName, 
 
 func (s *Server) examine(ctx context.Context, history api.History, r fleet.Retired, world storage) keptVolume {
 	k, ref := keptVolume{KeptVolume: api.KeptVolume{Volume: r.Volume}}, message.VolumeRef{UID: history.Record.UID, Volume: r.Volume}
-	loss, known := history.Record.Losses.OfGiven(r.Volume, history.Certificates)
+	loss, overridden := history.Record.Losses.OfGiven(r.Volume, history.Certificates)
+	known := overridden
+	if !overridden {
+		loss, known = s.tailLoss(ctx, history, ref, world)
+	}
 	if !known {
 		k.Problem = fleet.Refuse(fleet.Unchecked, "%s, and nothing says which of its writes the cluster lacks: `requorum rescue` can start a copy of it", r.Why)
 		return k
@@ -157,7 +161,9 @@ func (s *Server) examine(ctx context.Context, history api.History, r fleet.Retir
 	k.Machine, k.agent, k.Problem, k.request.Identity = machine.ID, machine.Agent, cmp.Or(t.Fault, evidence.Undone(loss, t)), t.Identity
 	if t.Disk != nil {
 		k.Last, k.Holds = t.Disk.Log.Last, heldOf(loss.Opened, t.Disk.Log.Last, history.Certificates)
-		k.request.Loss = loss.For(k.Last, history.Certificates)
+		if overridden { // or else it is that very recovery whose proof is in doubt
+			k.request.Loss = loss.For(k.Last, history.Certificates)
+		}
 		k.request.Loss.Kept = keptOf(loss, t.Disk.Log.Base, history.Certificates)
 		if log := t.Disk.Log; log.Shows(loss.Kept.Last, 0) || loss.Kept.Holds(log.Last) {
 			// Logs that never forked need no list, and an agent of release 9e8158b would refuse one.

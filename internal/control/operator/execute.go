@@ -25,6 +25,9 @@ func (o *Operator) execute(ctx context.Context, s *plan.Step, r *reconcile.Recor
 		found.Testimony, err = pointer(api.Testify.Call(ctx, o.Agents, agent, *s.Testify))
 	case s.TestifyMirror != nil:
 		found.Mirror, err = pointer(api.TestifyMirror.Call(ctx, o.Agents, agent, *s.TestifyMirror))
+		if err == nil && s.EndingOf != 0 {
+			found.Mirror.Ending, err = o.endingOf(ctx, r.Cluster, s.EndingOf)
+		}
 	case s.DeleteMirror != "":
 		_, err = api.DeleteMirror.Call(ctx, o.Agents, agent, s.DeleteMirror)
 	case s.NoteMirrors != nil:

@@ -31,12 +31,13 @@ func (o *Operator) withCommit(ctx context.Context, c fleet.Cluster, agent string
 		return found, nil
 	}
 	g, ref := old.Generation(), message.VolumeRef{UID: c.UID, Volume: old.Volume}
+	var last fleet.Position
 	if g == 0 { // it has lost its manifest
 		var err error
-		if found, err = o.withLogAlone(ctx, agent, ref, found); err != nil {
+		if found, err = o.withLogAlone(ctx, agent, ref, found, &last); err != nil {
 			return found, err
 		}
-		g = found.Commit.Term.Generation()
+		g = cmp.Or(found.Commit, last).Term.Generation()
 	}
 	if g == 0 || g > c.Origin.After {
 		return found, nil
@@ -54,32 +55,33 @@ func (o *Operator) withCommit(ctx context.Context, c fleet.Cluster, agent string
 	}
 	t, err := api.Testify.Call(ctx, o.Agents, agent, message.TestifyRequest{VolumeRef: ref})
 	if t.Disk != nil {
-		found.Commit = t.Disk.Commit
-	}
-	if t.Disk != nil && found.Next.Kind() == fleet.SameHistory && t.Disk.Log.Last.Compare(found.Next.Log.Last) > 0 {
-		all, err := decisions()
-		if err != nil {
-			return found, err
-		}
-		if !plan.RulesOutTails(c.UID, g, all) {
-			found.Doubted = t.Disk.Log.Last
-		}
+		found.Commit, last = t.Disk.Commit, t.Disk.Log.Last
 	}
 	switch {
 	case err != nil, t.Fault == nil:
 	case t.Fault.Reason != fleet.Unchecked:
-		return o.withLogAlone(ctx, agent, ref, found)
+		found, err = o.withLogAlone(ctx, agent, ref, found, &last)
 	case found.Differs == nil:
 		found.Fault = t.Fault
+	}
+	if err != nil || found.Next.Kind() != fleet.SameHistory || last.Compare(found.Next.Log.Last) <= 0 {
+		return found, err
+	}
+	all, err := decisions()
+	if !plan.RulesOutTails(c.UID, g, all) {
+		found.Doubted = last
 	}
 	return found, err
 }
 
-// withLogAlone reads the log of a volume whose testimony has none of it, or only the part before some damage.
-func (o *Operator) withLogAlone(ctx context.Context, agent string, ref message.VolumeRef, found plan.Likeness) (plan.Likeness, error) {
-	commit, err := api.ReadOldCommit.Call(ctx, o.Agents, agent, ref)
-	if commit.Index > found.Commit.Index {
-		found.Commit = commit
+// withLogAlone reads the log of a volume whose testimony has none of it, or only the part before some damage. It raises last to its end.
+func (o *Operator) withLogAlone(ctx context.Context, agent string, ref message.VolumeRef, found plan.Likeness, last *fleet.Position) (plan.Likeness, error) {
+	log, err := api.ReadOldCommit.Call(ctx, o.Agents, agent, ref)
+	if log.Index > found.Commit.Index {
+		found.Commit = log.Position
+	}
+	if log.Last.Compare(*last) > 0 {
+		*last = log.Last
 	}
 	if fleet.ReasonOf(err) == "" {
 		return found, err
@@ -88,6 +90,12 @@ func (o *Operator) withLogAlone(ctx context.Context, agent string, ref message.V
 		found.Fault = fleet.Refuse(fleet.Unchecked, "its log was not read: %v", err)
 	}
 	return found, nil
+}
+
+// endingOf reads what the certificates say of a generation's end.
+func (o *Operator) endingOf(ctx context.Context, c fleet.Cluster, g fleet.Generation) (*fleet.Ending, error) {
+	all, err := within(ctx, ledgerTimeout, func(ctx context.Context) ([]fleet.Certificate, error) { return o.store.Certificates(ctx, c.Spec.Name) })
+	return new(plan.EndingOf(c.UID, g, all)), err
 }
 
 // likeness compares every row, or else the current ones. The first leads to the second if a compaction excused any.

@@ -103,9 +103,14 @@ func TestARetiredVolumesTailIsDoubtedUnlessACertificateRulesItOut(t *testing.T) 
 	old, o := fleet.Identity{UID: "uid", Volume: "a.1", Member: fleet.NewMemberID(1, 1)}, &Operator{}
 	none := func(context.Context, fleet.ClusterName) ([]fleet.Certificate, error) { return nil, nil }
 	for last, want := range map[fleet.Position]fleet.Position{at(12): {}, at(13): at(13)} {
-		o.Agents = &http.Client{Transport: testifying{Disk: &fleet.Disk{Commit: at(12), Log: fleet.LogAt(last)}}}
-		found, err := o.withCommit(t.Context(), c, "agent", old, plan.Likeness{}, none)
-		require.NoError(t, err)
-		require.Equal(t, want, found.Doubted)
+		for _, agent := range []http.RoundTripper{
+			testifying{Disk: &fleet.Disk{Commit: at(12), Log: fleet.LogAt(last)}},
+			withoutDatabase{http.StatusOK, api.OldLog{Position: at(12), Last: last}},
+		} {
+			o.Agents = &http.Client{Transport: agent}
+			found, err := o.withCommit(t.Context(), c, "agent", old, plan.Likeness{}, none)
+			require.NoError(t, err)
+			require.Equal(t, want, found.Doubted, "%T", agent)
+		}
 	}
 }

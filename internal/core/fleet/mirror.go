@@ -153,6 +153,21 @@ type MirrorTestimony struct {
 	Earlier []Log `json:"earlier,omitempty"`
 	// Quiet is at least how long its member has sent it no save. It is a hint, and goes into no certificate.
 	Quiet time.Duration `json:"quiet,omitzero"`
+	// Served says that it has held a client's write of its own generation, which therefore opened. It goes into no certificate.
+	Served bool `json:"served,omitzero"`
+	// Ending is added by an operator whose planner asked for it.
+	Ending *Ending `json:"-"`
+}
+
+// Ending is what the certificates say of a generation's end. It is zero if they say nothing, or an override gave it up.
+type Ending struct {
+	// By went on from the history Kept.
+	By   Generation
+	Kept Log
+	// Abandoned says that the generation was taken never to have opened.
+	Abandoned bool
+	// Certain says that it acknowledged nothing past Kept.
+	Certain bool
 }
 
 // MirrorWitness is a mirror on record and what it said.

@@ -50,6 +50,11 @@ func TestAnOldMirrorIsDestroyedOnlyOnceItHasBeenRead(t *testing.T) {
 	require.Zero(t, s.standing(found))
 
 	s.keeperSays(found)
+	require.Equal(t, []string{"seal mirror old on m5"}, s.next())
+	require.EqualValues(t, 1, s.last.Steps[0].EndingOf, "the record does not say what followed it")
+
+	found.Ending = &fleet.Ending{By: 2, Kept: logTo(15)}
+	s.keeperSays(found)
 	require.Equal(t, []string{"delete mirror old on m5"}, s.obey())
 	require.True(t, s.standing(found).Unwanted)
 	require.Empty(t, s.next())
@@ -60,6 +65,7 @@ func TestAFoundMirrorIsKeptIfAnOverrideGaveUpItsWrites(t *testing.T) {
 	for keptTo, want := range map[int]fleet.Use{10: fleet.Kept, 15: fleet.Doomed} {
 		s, found := withFoundMirror(t)
 		s.Cluster.Losses = fleet.Losses{{Opened: 1, Override: 2, Kept: logTo(keptTo)}}
+		found.Ending = &fleet.Ending{}
 		s.keeperSays(found)
 		s.next()
 		require.Equal(t, want, s.Cluster.CopyOf(*s.Cluster.Mirror(found.ID)).Use)
@@ -127,4 +133,32 @@ func TestAnOverrideKeepsTheMirrorOfAnAbandonedRecovery(t *testing.T) {
 	}
 	require.EqualValues(t, 3, s.Cluster.Generation, s.last.Conclusion)
 	require.True(t, s.Cluster.Mirror("last").Keep)
+}
+
+// A ledger that has gone back takes a generation that served for one that never opened.
+func TestAnAbandonedGenerationsMirrorGoesOnlyIfItShowsNoClientsWrite(t *testing.T) {
+	for _, served := range []bool{false, true} {
+		s := healthy(3)
+		of := fleet.Identity{UID: s.Cluster.UID, Volume: vol(1), Member: fleet.NewMemberID(2, 4)}
+		s.Cluster.Generation, s.Cluster.Origin = 2, fleet.Origin{After: 1, Log: logTo(10)}
+		s.Cluster.Mirrors = []fleet.Mirror{{ID: "lone", Of: of, Keeper: "m5", State: fleet.Attaching}}
+		decide := func() *planner {
+			p := &planner{Observation: s.Observation, next: s.Cluster.Clone(), out: Decision{Memory: Memory{}}}
+			p.next.Begin()
+			p.sortMirrors(false)
+			p.readAbandoned()
+			return p
+		}
+		s.Cluster = decide().next
+		require.Equal(t, fleet.Attaching, s.Cluster.Mirror("lone").State, "it is unread")
+		require.EqualValues(t, "lone", decide().out.Steps[0].Mirror())
+
+		last := fleet.Position{Term: fleet.Generation(2).FirstTerm(), Index: 20}
+		s.keeperSays(fleet.MirrorTestimony{ID: "lone", Of: of, Sealed: true, Served: served, Disk: &fleet.Disk{Log: fleet.LogAt(last), Commit: last}})
+		require.Equal(t, served, decide().next.Mirror("lone").State != fleet.Discarded, "by the next try")
+
+		s.Cluster.Open(s.Now)
+		mirror := s.disposeOf("lone", fleet.Certificate{Generation: 3, Case: fleet.Case{UID: of.UID, Opened: 1}, Origin: s.Cluster.Origin})
+		require.Equal(t, []bool{served, served, !served}, []bool{mirror.Keep, mirror.Unsalvaged(), mirror.State == fleet.Discarded})
+	}
 }

@@ -89,7 +89,7 @@ func withoutHints(c fleet.Case) fleet.Case {
 	for i, w := range c.Mirrors {
 		if w.Testimony != nil {
 			c.Mirrors[i].Testimony = new(*w.Testimony)
-			c.Mirrors[i].Testimony.Quiet = 0
+			c.Mirrors[i].Testimony.Quiet, c.Mirrors[i].Testimony.Served, c.Mirrors[i].Testimony.Ending = 0, false, nil
 		}
 	}
 	return c

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 
 	"requorum/internal/core/fleet"
@@ -80,14 +79,9 @@ func mirroredBy(unread []unreadMirror) func(fleet.Witness) bool {
 // missedWrites returns the recovery that went on without some of a mirror's writes, or nil. A mirror seldom knows that
 // its last entries are committed, so one that was bypassed counts if it would have been the freshest log.
 func (p *planner) missedWrites(mirror fleet.Mirror, d fleet.Disk) *fleet.Bypass {
-	c, bypass := p.Cluster, mirror.Bypassed
-	switch {
-	case mirror.WasNeeded() && d.Log.Last.Compare(bypass.Kept.Last) > 0:
-		return &fleet.Bypass{By: bypass.By, Kept: bypass.Kept, Unsalvaged: true}
-	case bypass != nil && !bypass.Kept.Holds(d.Commit):
-		return &fleet.Bypass{By: cmp.Or(bypass.By, c.OpenedAfter(mirror.Of.Generation())), Kept: bypass.Kept, Unsalvaged: true}
-	case p.follows(mirror) && !c.Origin.Log.Holds(d.Commit):
-		return &fleet.Bypass{By: c.Generation, Kept: c.Origin.Log, Unsalvaged: true}
+	end := p.endingOnRecord(mirror)
+	if end.By != 0 && !end.Kept.Holds(d.Commit) || mirror.WasNeeded() && d.Log.Last.Compare(end.Kept.Last) > 0 {
+		return &fleet.Bypass{By: end.By, Kept: end.Kept, Unsalvaged: true}
 	}
 	return nil
 }

@@ -33,9 +33,38 @@ func (s *scene) returns(n int, id fleet.MirrorID, last, commit int) fleet.Mirror
 	s.mirrorTestifies(n, last)
 	s.Mirrors[id].Disk.Commit = entry(commit)
 	s.Cluster.Open(s.Now)
+	return s.disposeOf(id, *s.last.Certificate)
+}
+
+// disposeOf gives what becomes of a mirror that has been read, with these certificates in the ledger.
+func (s *scene) disposeOf(id fleet.MirrorID, certificates ...fleet.Certificate) fleet.Mirror {
 	p := planner{Observation: s.Observation, next: s.Cluster.Clone(), out: Decision{Memory: Memory{}}}
 	p.disposeOfMirrors()
+	for _, step := range p.out.Steps {
+		if said := s.Mirrors[id]; step.Mirror() == id && step.EndingOf != 0 && said.Ending == nil {
+			said.Ending = new(EndingOf(s.Cluster.UID, step.EndingOf, certificates))
+			s.Mirrors[id] = said
+			return s.disposeOf(id)
+		}
+	}
 	return *p.next.Mirror(id)
+}
+
+// The second voter's volume may have undone the same entries, and its own mirror may never return.
+func TestALateMirrorsTailIsKeptIfTheMajorityWasAtRest(t *testing.T) {
+	for _, state := range []fleet.MirrorState{fleet.InForce, fleet.Idle} {
+		s, first, _ := recoveredWithoutAKeeper(t, false)
+		s.mirrorTestifies(1, 15)
+		if s.Cluster.Mirror(first).State = state; state == fleet.Idle { // it is found only after another recovery
+			s.Cluster.Open(s.Now)
+			s.Cluster.Begin()
+			s.Cluster.Origin = fleet.Origin{After: 2, Log: fleet.LogAt(fleet.Position{Term: fleet.Generation(2).FirstTerm(), Index: 40})}
+		}
+		mirror := s.returns(1, first, 15, 10)
+		require.True(t, mirror.Keep, state)
+		require.Equal(t, []any{fleet.Generation(2), entry(10)}, []any{mirror.Bypassed.By, mirror.Bypassed.Kept.Last}, "a salvage needs them")
+		require.False(t, mirror.Unsalvaged(), "no loss is known")
+	}
 }
 
 func TestAKeeperThatReturnsWithMoreThanTheHistoryRaisesAnIncident(t *testing.T) {
@@ -47,7 +76,7 @@ func TestAKeeperThatReturnsWithMoreThanTheHistoryRaisesAnIncident(t *testing.T) 
 		"the volume that counted had undone a write": {voter: 2, last: 11, commit: 10, lost: true},
 		"it had undone none":                         {voter: 2, last: 10, commit: 10},
 		"it ran, so its save had not ended":          {voter: 2, last: 11, commit: 10, ran: true},
-		"the lost voter had a tail":                  {voter: 1, last: 15, commit: 10},
+		"the lost voter had a tail":                  {voter: 1, last: 15, commit: 10, ran: true},
 		"the lost voter had committed that":          {voter: 1, last: 15, commit: 11, lost: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -63,7 +92,7 @@ func TestAKeeperThatReturnsWithMoreThanTheHistoryRaisesAnIncident(t *testing.T) 
 
 func TestAKeeperThatMissedTwoRecoveriesIsStillHeard(t *testing.T) {
 	for commit, lost := range map[int]bool{10: false, 11: true} {
-		s, first, _ := recoveredWithoutAKeeper(t, false)
+		s, first, _ := recoveredWithoutAKeeper(t, true)
 		for range 2 {
 			s.Cluster.Open(s.Now)
 			p := planner{Observation: s.Observation, next: s.Cluster.Clone(), out: Decision{Memory: Memory{}}}

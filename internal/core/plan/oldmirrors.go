@@ -85,7 +85,7 @@ func (p *planner) disposeOfMirror(mirror fleet.Mirror) {
 		p.discard(mirror.ID)
 	case !p.heard(mirror):
 	case t == nil || !t.Sealed || t.Disk == nil:
-		p.do("", admission.Background, Step{Machine: mirror.Keeper, TestifyMirror: &message.TestifyMirrorRequest{ID: mirror.ID, Seal: true}})
+		p.readMirror(mirror, 0)
 	case mirror.Bypassed == nil && !p.follows(mirror) && p.endedBeforeRebuild(mirror.Of.Generation()): // nothing is left to hold it against
 		p.next.Mirror(mirror.ID).Keep = true
 	case p.holdsLostWrites(mirror, *t.Disk):
@@ -93,9 +93,36 @@ func (p *planner) disposeOfMirror(mirror fleet.Mirror) {
 	case p.missedWrites(mirror, *t.Disk) != nil:
 		kept := p.next.Mirror(mirror.ID)
 		kept.Keep, kept.Bypassed = true, p.missedWrites(mirror, *t.Disk)
+	case t.Ending == nil && p.needsEnding(mirror, *t):
+		p.readMirror(mirror, mirror.Of.Generation())
+	case p.doubtedTail(mirror, *t) != nil:
+		kept := p.next.Mirror(mirror.ID)
+		kept.Keep, kept.Bypassed = true, p.doubtedTail(mirror, *t)
 	case !p.storeNeeds(mirror):
 		p.discard(mirror.ID)
 	}
+}
+
+// readMirror seals one that no recovery waits for. endingOf is as in Step.
+func (p *planner) readMirror(mirror fleet.Mirror, endingOf fleet.Generation) {
+	p.do("", admission.Background, Step{Machine: mirror.Keeper, TestifyMirror: &message.TestifyMirrorRequest{ID: mirror.ID, Seal: true}, EndingOf: endingOf})
+}
+
+// readAbandoned lets the next decision discard the mirrors of earlier tries, so that those don't pile up.
+func (p *planner) readAbandoned() {
+	for _, mirror := range p.next.Mirrors {
+		t, g := p.mirrorTestimony(mirror), mirror.Of.Generation()
+		spare := !mirror.Keep && mirror.State != fleet.InForce && mirror.State != fleet.Discarded
+		if spare && p.Cluster.Opened < g && g < p.Cluster.Generation && p.next.Unproved == nil && p.heard(mirror) && (t == nil || !t.Sealed && t.Fault == nil) {
+			p.readMirror(mirror, 0)
+		}
+	}
+}
+
+// neverServed reports whether a mirror has been read, and shows no client's write of its own generation.
+func (p *planner) neverServed(mirror fleet.Mirror) bool {
+	t := p.mirrorTestimony(mirror)
+	return t != nil && t.Sealed && t.Disk != nil && !t.Served
 }
 
 // holdsLostWrites reports whether a mirror has entries that the cluster went on without. An override keeps
@@ -113,6 +140,7 @@ func (p *planner) holdsLostWrites(mirror fleet.Mirror, d fleet.Disk) bool {
 
 // sortMirrors says what becomes of the mirrors as a generation is decided. Those of a generation that
 // never opened have no write of their own, so they are redundant unless an override gives up the log that it began with.
+// A ledger that went back may be wrong in that, so each must show it too.
 // Any other may be part of a later tail (rule 15), or have writes that an override gives up.
 func (p *planner) sortMirrors(overridden bool) {
 	c := p.Cluster
@@ -126,7 +154,7 @@ func (p *planner) sortMirrors(overridden bool) {
 		redundant := g > c.Opened && c.Unproved == nil && !fleet.Gaps(c.Skipped).Has(g) && !fallsShort
 		switch {
 		case mirror.Keep || mirror.State == fleet.Discarded:
-		case mirror.State != fleet.InForce && (redundant || p.emptied(mirror)):
+		case mirror.State != fleet.InForce && (redundant && p.neverServed(mirror) || p.emptied(mirror)):
 			p.discard(mirror.ID)
 		case overridden && !redundant:
 			p.next.Mirror(mirror.ID).Keep = t == nil || t.Disk == nil || !p.next.Origin.Log.Has(t.Disk.Log.Last)

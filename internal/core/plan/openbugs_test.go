@@ -18,13 +18,3 @@ func TestAVolumeThatCanMoveLeavesASickPlace(t *testing.T) {
 	}
 	known.Bug{Name: "a-sick-place-keeps-its-volumes", Symptom: "copied anew"}.Always(t, result)
 }
-
-// The second voter's volume may have undone the same entries, and its own mirror may never return.
-func TestALateMirrorsTailIsKeptIfTheMajorityWasAtRest(t *testing.T) {
-	s, first, _ := recoveredWithoutAKeeper(t, false)
-	var result error
-	if !s.returns(1, first, 15, 10).Keep {
-		result = errors.New("its tail is deleted")
-	}
-	known.Bug{Name: "a-tail-may-be-the-last-copy", Symptom: "tail is deleted"}.Always(t, result)
-}

@@ -74,6 +74,7 @@ func next(o Observation, memory Memory) Decision {
 	p.tendMirrors(quorum)
 	p.sealRetired()
 	p.freeUnused()
+	p.readAbandoned()
 	p.deleteDiscarded()
 	p.noteLeaseBound(quorum)
 	p.next.Blocked = p.out.Block

@@ -310,7 +310,7 @@ func TestRule6WhatAnAbandonedGenerationCommittedIsCheckedExactly(t *testing.T) {
 	}
 	s.see(3, func(v *Seen) { v.Agent.Identity.Member = fleet.NewMemberID(2, 6) })
 	s.Cluster.Generation, s.Cluster.Origin.Committed = 3, entry(8)
-	require.Equal(t, []string{"rewrite c.1 as source on m1", "rewrite c.2 as warm on m2", "rewrite c.3 as warm on m3"}, s.next())
+	require.Equal(t, []string{"rewrite c.1 as source on m1", "rewrite c.2 as warm on m2", "rewrite c.3 as warm on m3", "seal mirror n0x1 on m4", "seal mirror n0x2 on m5"}, s.next())
 	require.EqualValues(t, 10, s.last.Steps[1].Rewrite.Shared)
 	require.EqualValues(t, 8, s.last.Steps[2].Rewrite.Shared)
 

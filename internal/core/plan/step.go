@@ -83,8 +83,10 @@ type Step struct {
 	// TestifyMirror and DeleteMirror go to the keeper on Machine, and have no Volume.
 	TestifyMirror *message.TestifyMirrorRequest
 	DeleteMirror  fleet.MirrorID
-	Compare       *CompareRequest
-	CompareOld    *CompareOldRequest
+	// EndingOf has the operator add that generation's Ending to the mirror's testimony.
+	EndingOf   fleet.Generation
+	Compare    *CompareRequest
+	CompareOld *CompareOldRequest
 	// RaiseAlarm and ClearAlarm are about etcd's CORRUPT alarm, and go to the member on Volume.
 	RaiseAlarm, ClearAlarm *fleet.Identity
 	// Defragment goes there too.

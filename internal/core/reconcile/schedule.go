@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"time"
 
 	"requorum/internal/core/admission"
@@ -47,10 +48,14 @@ func (r *Reconciler) schedule(j *job) {
 	if s.Class == admission.Down { // in a large storm, nothing else may bring the look that hedges it
 		r.after(&j.watch, plan.SlowMove, r.signal)
 	}
+	request := s.Call()
+	if s.Schedule == scheduling.Delete { // even one that was not mounted may be by then
+		request.Owner = cmp.Or(s.Owner, j.record.UID)
+	}
 	r.emit(Schedule{call(r, &j.calls, scheduleTimeout, func(_ None, err error) {
 		if fleet.ReasonOf(err) == fleet.Busy {
 			r.emit(BackOff{j.resource, retryAfter})
 		}
 		r.end(j, nil, err)
-	}), s.Call(), j.turn, j.record})
+	}), request, j.turn, j.record})
 }

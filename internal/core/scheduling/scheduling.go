@@ -30,6 +30,8 @@ type Call struct {
 	// Apart are the cluster's other members that the caller does not know to be on Machine. Another operator may have
 	// chosen it for one of them, so no call puts the volume there if one has arrived, or is on its way.
 	Apart []fleet.VolumeID `json:"apart,omitzero"`
+	// Owner is the cluster whose data a Delete is for. The machine checks that as it takes the volume away, and fails the call for another's.
+	Owner fleet.ClusterUID `json:"owner,omitzero"`
 }
 
 // Status is the storage system's word on a volume.

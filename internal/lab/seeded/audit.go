@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
-	"time"
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
@@ -98,13 +97,13 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 		w.gaveWay(p)
 		w.gaveWayInDoubt(p)
 	}
+	w.doomed(p, *d.Record)
 	cert := d.Certificate
 	if cert != nil || slices.ContainsFunc(d.Record.Mirrors, func(m fleet.Mirror) bool {
 		return m.State == fleet.Released && !slices.Contains(was.Mirrors, m)
 	}) {
 		w.decidedUnawares(p)
 	}
-	w.doomed(p, *d.Record)
 	if cert == nil || was.Opened == 0 && cert.Override == nil {
 		return
 	}
@@ -322,10 +321,7 @@ func (w *world) proposed(leader *process, proposal fleet.Proposal, commit fleet.
 // deleting checks the decision to delete a volume (rules 1 and 6).
 func (w *world) deleting(c fleet.Cluster, v fleet.VolumeID, seenBlank bool) {
 	if d := w.volume(v); d != nil && d.anothers() {
-		if w.excused("a volume was swapped just after its agent's check", d.clearedAt != 0 && w.now-d.clearedAt < time.Second) {
-			return
-		}
-		w.breach("no other cluster's data is destroyed", "%s has some", d.id)
+		return // the order must fail, which deleted checks
 	}
 	// One that in truth has no data, or only the membership of a source that never ran, may go at any time.
 	if d := w.volume(v); c.HasRetired(v) && d != nil && (d.last == nil || d.last.revision == 1 && d.manifest.Starts == 0 || d.last.Index == 0) {
@@ -357,6 +353,9 @@ func (w *world) deleting(c fleet.Cluster, v fleet.VolumeID, seenBlank bool) {
 // deleted checks a deletion as it takes effect.
 func (w *world) deleted(d *disk) {
 	w.count("volume deleted")
+	if d.anothers() {
+		w.breach("no other cluster's data is destroyed", "%s has some", d.id)
+	}
 	c := w.ledger.record
 	if c.Deleting {
 		return

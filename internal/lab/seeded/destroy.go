@@ -7,6 +7,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
 	"requorum/internal/node/agent"
+	"requorum/internal/node/volume"
 	"requorum/internal/node/walfile"
 )
 
@@ -24,10 +25,11 @@ func (m *machine) clearForDeletion(ref message.VolumeRef) *fleet.Refusal {
 	case fault != nil && fault.Reason == fleet.Unchecked:
 		return fault
 	}
-	if d.clearedAt = m.w.now; d.anothers() {
-		d.clearedAt = 0
-	}
-	return agent.MayDestroy(manifest, walfile.IDs{Cluster: d.cluster, Member: d.member}, ref)
+	return d.mayDestroy(manifest, ref.UID)
+}
+
+func (d *disk) mayDestroy(manifest volume.Manifest, owner fleet.ClusterUID) *fleet.Refusal {
+	return agent.MayDestroy(manifest, walfile.IDs{Cluster: d.cluster, Member: d.member}, message.VolumeRef{UID: owner, Volume: d.id})
 }
 
 // listFound puts a mirror that a keeper asked about on record, if it is not.

@@ -2,7 +2,6 @@ package seeded
 
 import (
 	"slices"
-	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -73,9 +72,6 @@ func (f *files) remember() { f.past = append(f.past, f.contents) }
 
 // disk is a volume.
 type disk struct {
-	// clearedAt is when its agent last checked an order to delete it, if it then had no other tenant's data.
-	clearedAt time.Duration
-
 	*files
 	id fleet.VolumeID
 	// on is the machine that it is attached to, or nil.

@@ -16,6 +16,7 @@ type ledger struct {
 	floors  fleet.Floors
 	down    int
 	listing
+	certificates []fleet.Certificate
 	// past has every version of the record so far.
 	past []fleet.RecordCopy
 	// It is ended from when it is lost or found to be old, until it is rebuilt.
@@ -47,6 +48,11 @@ func (w *world) swap(version int, next fleet.Cluster, by string) bool {
 		w.after(o.actor, w.latency(), func() { o.tell(reconcile.Nudge{}) })
 	}
 	return true
+}
+
+// certify stores a certificate, in place of any that the ledger has forgotten by going back.
+func (l *ledger) certify(c fleet.Certificate) {
+	l.certificates = append(filter(l.certificates, func(old fleet.Certificate) bool { return old.Generation < c.Generation }), c)
 }
 
 // edit changes the record as it is now, as a person's command does.

@@ -175,7 +175,7 @@ func (w *world) endLedger(left fleet.RecordCopy, why string) {
 			return
 		}
 		w.count("rebuild")
-		l.ended, l.rebuilds = false, l.rebuilds+1
+		l.ended, l.rebuilds, l.certificates = false, l.rebuilds+1, nil
 		l.version = l.rebuilds * versionLeap
 		l.loseWardens()
 		l.down--

@@ -91,6 +91,9 @@ func (w *world) create(call scheduling.Call) *disk {
 func (w *world) move(d *disk, call scheduling.Call) {
 	m, v := w.machine(call.Machine), d.where()
 	switch {
+	case call.Verb == scheduling.Delete && call.Owner != "" && d.mayDestroy(d.manifest, call.Owner) != nil:
+		w.count("swapped volume spared")
+		return
 	case call.Verb == scheduling.Delete:
 		w.deleted(d)
 		for _, p := range filter(w.processes, func(p *process) bool { return p.disk == d && w.ledger.record.Deleting }) {

@@ -62,6 +62,9 @@ func (k *worker) serve(m *machine, e reconcile.Command, reply replier[reconcile.
 		if t.Disk != nil {
 			k.mirrored[t.Disk] = m.keeps(t.ID).mirrorFiles
 		}
+		if step.EndingOf != 0 {
+			t.Ending = new(plan.EndingOf(uid, step.EndingOf, w.ledger.certificates))
+		}
 		reply(reconcile.Reply{Mirror: &t}, nil)
 	case step.DeleteMirror != "":
 		m.deleteMirror(m.keeps(step.DeleteMirror))

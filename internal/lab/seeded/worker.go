@@ -146,6 +146,9 @@ func (k *worker) write(p *pass, next *reconcile.Record) (*reconcile.Record, bool
 	if !w.holdsFloorFor(version, next.Cluster) || !w.swap(version, next.Cluster, string(k.o.id)) {
 		return nil, false
 	}
+	if c := p.decision.Certificate; c != nil {
+		w.ledger.certify(*c)
+	}
 	w.judged(k.o, p, *p.decision)
 	w.reached("recorded", nil, k.o)
 	if w.net.chaotic > 0 && w.chance(0.1) {

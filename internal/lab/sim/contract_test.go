@@ -2,12 +2,14 @@ package sim_test
 
 import (
 	"context"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/sim"
+	"requorum/internal/node/volume"
 	"requorum/internal/platform/orchestrator/contract"
 )
 
@@ -17,6 +19,9 @@ func TestTheSimulationKeepsThePlatformContract(t *testing.T) {
 	defer func() { require.NoError(t, f.Down(context.Background())) }()
 	contract.Run(t, contract.Platform{
 		One: f.Scheduler(), Other: f.Scheduler(), Dir: f.MachineDir,
+		Own: func(dir string, id fleet.Identity) error {
+			return os.WriteFile(volume.ManifestPath(dir), volume.Manifest{Identity: id}.Encode(), 0o600)
+		},
 		Silence: func(m fleet.MachineID) func() {
 			require.NoError(t, f.Kill(t.Context(), string(m), "unreachable"))
 			return func() { require.NoError(t, f.Revive(t.Context(), string(m))) }

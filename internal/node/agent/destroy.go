@@ -62,7 +62,7 @@ func (a *agent) ifOwned(ctx context.Context, order message.VolumeRef, impatient 
 			return none, err
 		}
 		defer lock.Release()
-		if err := checkOwner(s.dir, order); err != nil {
+		if err := CheckOwner(s.dir, order); err != nil {
 			return none, err
 		}
 		return none, cmp.Or(do(s.dir), lock.Attached())
@@ -70,8 +70,8 @@ func (a *agent) ifOwned(ctx context.Context, order message.VolumeRef, impatient 
 	return err
 }
 
-// checkOwner passes over damage, which names nobody. A failure to read is no damage, and may hide a name.
-func checkOwner(dir string, order message.VolumeRef) error {
+// CheckOwner is MayDestroy for a directory. It passes over damage, which names nobody. A failure to read is no damage, and may hide a name.
+func CheckOwner(dir string, order message.VolumeRef) error {
 	m, fault := volume.Read(dir)
 	if fault != nil && fault.Reason == fleet.Unchecked {
 		return fault

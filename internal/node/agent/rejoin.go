@@ -40,7 +40,11 @@ func (a *agent) rejoin(s *slot, req message.RewriteRequest) (rejoined bool) {
 	saved := a.saveSeals()
 	ctx, cancel := context.WithTimeout(a.life, rejoinPatience)
 	defer cancel()
-	state, err := api.RejoinMember.Call(ctx, a.members, p.Address.Control, req)
+	var state message.MemberState
+	err := a.keepTailOfRunning(ctx, p, req)
+	if err == nil {
+		state, err = api.RejoinMember.Call(ctx, a.members, p.Address.Control, req)
+	}
 	if err != nil {
 		slog.Warn("the member did not rejoin as it ran", "volume", s.id, "err", err)
 		_ = a.endMember(s, func(message.Permit) bool { return true }, (*process).kill) // fails only as the agent stops

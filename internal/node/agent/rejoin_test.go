@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -55,5 +56,34 @@ func TestAMemberThatCannotRejoinAsItRunsIsRewritten(t *testing.T) {
 		require.Empty(t, c.pids())
 		c.id = req.To
 		must(m, api.Run, c.permit())
+	}
+}
+
+func TestAJoinersTailGoesToItsMachinesKeeperFirst(t *testing.T) {
+	for name, lineage := range map[string]fleet.Generation{"it runs on": 1, "it is stopped": 2} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			c, keeper := w.newMachine().create("shop"), w.newMachine()
+			must(c.machine, api.NoteMirrors, message.MirrorsRequest{Identity: c.id, Notes: keeper.mirrorOn("only")})
+			c.eventually("it is aligned", func() bool { return c.state().Mirrors[0].Aligned })
+			c.write(1)
+			client := c.client()
+			defer client.Close()
+			keeper.killAgent()
+			c.eventually("a write is logged, and waits for the mirror", func() bool {
+				c.put(client)
+				d, err := etcddir.Read(c.data())
+				return err == nil && d.Log.Last.Index > c.state().Commit
+			})
+			sealed := c.freeze()
+			req := c.nextJoin(sealed, lineage)
+			req.Origin = fleet.Origin{After: 1, Log: sealed.Disk.Log.Through(sealed.Disk.Commit.Index)}
+			must(c.machine, api.Rewrite, req)
+			require.Equal(t, lineage == 1, len(c.pids()) == 1)
+
+			kept := must(c.machine, api.ListMirrors, rpc.None{})
+			require.Len(t, kept, 1)
+			require.Equal(t, []any{c.id, true, sealed.Disk.Log.Last}, []any{kept[0].Of, kept[0].Sealed, kept[0].Disk.Log.Last})
+		})
 	}
 }

@@ -128,7 +128,7 @@ func (a *agent) rewriteData(s *slot, lock *volume.Lock, m volume.Manifest, req m
 	target := etcddir.Target{
 		Kind: req.Kind, IDs: walfile.IDsOf(req.To), Generation: req.To.Generation(),
 		Name: string(s.id), PeerURL: req.PeerURL, Origin: req.Origin, KeepFrom: req.KeepFrom, Shared: req.Shared, Tail: volume.TailPath(s.dir),
-		SetAside: note,
+		SetAside: note, Before: func(d fleet.Disk) error { return a.keepTailAtRest(s, m.Identity, d, req) },
 	}
 	if req.Kind == fleet.AsSource && req.Origin.Backup != nil {
 		scratch := filepath.Join(s.dir, restoreName)

@@ -65,18 +65,18 @@ func (a *agent) showOldWrites(_ context.Context, req api.OldWritesRequest) ([]ap
 	return writes, nil
 }
 
-func (a *agent) readOldCommit(ctx context.Context, ref message.VolumeRef) (fleet.Position, error) {
+func (a *agent) readOldCommit(ctx context.Context, ref message.VolumeRef) (api.OldLog, error) {
 	s, release, err := a.use(ref.Volume)
 	if err != nil {
-		return fleet.Position{}, err
+		return api.OldLog{}, err
 	}
 	defer release()
-	return inTurn(ctx, a, s, true, func() (commit fleet.Position, _ error) {
+	return inTurn(ctx, a, s, true, func() (log api.OldLog, _ error) {
 		err := a.readAtRest(s, ref, func(fleet.Identity) (err error) {
-			commit, err = etcddir.LastCommitted(volume.DataDir(s.dir))
+			log.Position, log.Last, err = etcddir.LastEntries(volume.DataDir(s.dir))
 			return err
 		})
-		return commit, err
+		return log, err
 	})
 }
 

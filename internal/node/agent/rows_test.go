@@ -41,7 +41,8 @@ func TestAVolumeThatLostItsDatabaseShowsWhatItsLogCommitted(t *testing.T) {
 	sealed, database := c.seal(), etcddir.DatabasePath(c.data())
 	require.NoError(t, os.WriteFile(database, []byte("junk"), 0o600))
 	commit := must(c.machine, api.ReadOldCommit, c.ref())
-	require.True(t, sealed.Disk.Log.Has(commit))
+	require.True(t, sealed.Disk.Log.Has(commit.Position))
+	require.Equal(t, sealed.Disk.Log.Last, commit.Last)
 	require.GreaterOrEqual(t, commit.Index, earlier.Index)
 
 	require.NoError(t, os.Remove(database))

@@ -76,10 +76,15 @@ func (a *agent) readVolumeTail(s *slot, req api.TailRequest, out io.Writer) erro
 
 // relay streams what write makes. That may outlast the call, so it can't be given w itself.
 func relay(w http.ResponseWriter, write func(io.Writer) error) error {
-	stream, pipe := io.Pipe()
+	stream := piped(write)
 	defer stream.Close()
-	go func() { pipe.CloseWithError(write(pipe)) }()
 	return rpc.Relay(w, stream)
+}
+
+func piped(write func(io.Writer) error) io.ReadCloser {
+	stream, pipe := io.Pipe()
+	go func() { pipe.CloseWithError(write(pipe)) }()
+	return stream
 }
 
 // putTail stores a whole tail on its source's volume. Nothing is synced: whoever reads it checks every

@@ -68,9 +68,9 @@ func (r remnants) each(visit func(walfile.Entry) error) error {
 	return err
 }
 
-// LastCommitted returns the last entry that a log shows committed, or zero. It needs no database, and goes past holes,
-// so the entry may have been overwritten in one. That is good enough to keep a volume, and for nothing else.
-func LastCommitted(dataDir string) (last fleet.Position, _ error) {
+// LastEntries returns the last entry that a log shows committed, and its very last, or zeros. It needs no database, and goes past holes,
+// so either may have been overwritten in one. That is good enough to keep a volume, and for nothing else.
+func LastEntries(dataDir string) (committed, last fleet.Position, _ error) {
 	r, err := findRemnants(walfile.Locate(dataDir), fleet.Position{})
 	var commit fleet.Index
 	for _, index := range r.commits {
@@ -78,10 +78,11 @@ func LastCommitted(dataDir string) (last fleet.Position, _ error) {
 	}
 	for _, at := range r.entries {
 		if at.Index <= commit {
-			last = at
+			committed = at
 		}
+		last = at
 	}
-	return last, err
+	return committed, last, err
 }
 
 // SalvageRemnants is Salvage for a damaged log: it writes those that come after an entry, and were lost. setAside

@@ -126,11 +126,12 @@ func TestALogShowsItsLastCommitPastDamageAndWithNoDatabase(t *testing.T) {
 	dir := twelve(t)
 	flip(t, dir, "key8.")
 	require.NoError(t, os.Remove(DatabasePath(dir)))
-	last, err := LastCommitted(dir)
+	last, end, err := LastEntries(dir)
 	require.NoError(t, err)
+	require.Equal(t, fleet.Position{Term: 1, Index: 12}, end)
 	require.Equal(t, fleet.Position{Term: 1, Index: 11}, last)
 
-	last, err = LastCommitted(t.TempDir())
+	last, _, err = LastEntries(t.TempDir())
 	require.NoError(t, err)
 	require.Zero(t, last)
 }

@@ -51,6 +51,9 @@ func Rewrite(dataDir string, t Target) error {
 	}
 	defer unlock()
 	from, whole, err := t.material(dataDir)
+	if err == nil && t.Before != nil {
+		err = t.Before(*from.disk)
+	}
 	if err != nil {
 		return err
 	}

@@ -125,6 +125,13 @@ func salvageKeys(b *boltfile.File, above fleet.Revision, out *json.Encoder) erro
 	})
 }
 
+// IsClientsWrite reports whether an entry is a write that only a client asks for. A leader revokes leases by itself.
+func IsClientsWrite(e walfile.Entry) bool {
+	r := etcddb.Request(e)
+	_, writes := describeRequest(r)
+	return writes && r.LeaseRevoke == nil
+}
+
 func describeRequest(r *pb.InternalRaftRequest) (op Operation, writes bool) {
 	switch {
 	case r == nil, r.Range != nil, r.Compaction != nil, r.Alarm != nil, r.LeaseCheckpoint != nil, r.Authenticate != nil,

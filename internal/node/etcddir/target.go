@@ -39,6 +39,8 @@ type Target struct {
 	Shared fleet.Index
 	// SetAside, if set, keeps the old member directory as an Aside with this note.
 	SetAside []byte
+	// Before, if set, is given the data that the target is made from, before anything changes. Its error ends the rewrite.
+	Before func(fleet.Disk) error `json:"-"`
 	// stock is set for a directory that stock etcd will start, under any name.
 	stock bool
 	// settled asks for the log to be applied to the database, and not kept.

@@ -8,12 +8,15 @@ import (
 	"path/filepath"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
 	"requorum/internal/durable"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/saves"
 )
 
@@ -52,6 +55,8 @@ type files struct {
 	segments []segment
 	spans    []span
 	sealed   bool
+	// served is as in fleet.MirrorTestimony.
+	served bool
 	// fault is why the files count for nothing.
 	fault *fleet.Refusal
 	// again is what failed, if that was for an error that may pass.
@@ -179,6 +184,9 @@ func (f *files) note(save mirror.Save, size int) {
 	}
 	last.bytes += int64(size)
 	f.state = f.state.Apply(save)
+	f.served = f.served || slices.ContainsFunc(save.Entries, func(e mirror.Entry) bool {
+		return e.Term.Generation() == f.ref.Of.Generation() && etcddir.IsClientsWrite(walfile.Entry{Kind: raftpb.EntryType(e.Kind), Payload: e.Data})
+	})
 }
 
 // trim deletes the oldest segments while they have no entry after spare, and the rest are reserve enough.

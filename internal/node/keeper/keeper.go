@@ -168,7 +168,7 @@ func (k *Keeper) Testify(id fleet.MirrorID, seal bool) fleet.MirrorTestimony {
 		t.Quiet = time.Since(m.heard)
 	}
 	if t.Fault == nil {
-		t.Disk, t.Earlier = m.state.Disk(m.ref.Of), m.state.Earlier
+		t.Disk, t.Earlier, t.Served = m.state.Disk(m.ref.Of), m.state.Earlier, m.served
 	}
 	if t.Disk == nil && t.Fault == nil {
 		t.Fault = fleet.Refuse(fleet.Empty, "mirror %s was never aligned", id)

@@ -17,10 +17,10 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/durable"
 	"requorum/internal/platform/orchestrator"
@@ -43,6 +43,8 @@ func validVolume(id fleet.VolumeID) bool {
 type Disks struct {
 	// Lost is given to FollowMoves.
 	Lost func(context.Context)
+	// CheckOwner returns an error unless an order to destroy one cluster's data covers a directory.
+	CheckOwner func(dir string, order message.VolumeRef) error
 
 	machine Machine
 	dir     orchestrator.MachineDir
@@ -64,6 +66,9 @@ func OpenDisks(m Machine, dir orchestrator.MachineDir) (*Disks, error) {
 		return nil, err
 	}
 	if err := d.checkMounted(); err != nil {
+		return nil, err
+	}
+	if err := d.putBackUnchecked(); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(d.placements())
@@ -205,6 +210,7 @@ func (d *Disks) Serve(ctx context.Context, l net.Listener, creds *pki.Credential
 	mux := http.NewServeMux()
 	makeVolume.Handle(mux, d.make)
 	dropVolume.Handle(mux, d.drop)
+	dropOwned.Handle(mux, d.drop)
 	placeVolume.Handle(mux, d.placeAgain)
 	askStable.Handle(mux, d.stableOf)
 	tellStable.Handle(mux, func(_ context.Context, known stableAddresses) (rpc.None, error) { return rpc.None{}, d.learn(known) })
@@ -302,33 +308,4 @@ func (d *Disks) freePort() (int, error) {
 		}
 	}
 	return 0, fmt.Errorf("%s has its %d volumes already", d.machine.ID, d.machine.Capacity)
-}
-
-// drop takes the directory away in one step. The agent then kills any member that still runs on it.
-func (d *Disks) drop(_ context.Context, req drop) (none rpc.None, err error) {
-	if !validVolume(req.Volume) {
-		return none, fleet.Refuse(fleet.Invalid, "%.80q is not a volume's ID", req.Volume)
-	}
-	d.working.Lock()
-	defer d.working.Unlock()
-	path, aside := d.dir.Volume(req.Volume), filepath.Join(d.trash(), fmt.Sprint(req.Volume, "-", time.Now().UnixNano()))
-	if req.IfBlank {
-		if err = os.Remove(path); errors.Is(err, syscall.ENOTEMPTY) {
-			return none, nil
-		}
-	} else {
-		err = os.Rename(path, aside)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return none, err
-	}
-	if err := errors.Join(os.RemoveAll(d.dir.Placement(req.Volume)), durable.Sync(d.dir.Volumes(), d.placements())); err != nil {
-		return none, err
-	}
-	d.mu.Lock()
-	delete(d.ports, req.Volume)
-	delete(d.stable, req.Volume)
-	d.mu.Unlock()
-	go func() { _ = os.RemoveAll(aside) }() // whatever is left goes at the next start
-	return none, nil
 }

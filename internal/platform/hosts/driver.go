@@ -3,6 +3,7 @@ package hosts
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -202,7 +203,7 @@ func (d *Driver) Do(ctx context.Context, call scheduling.Call, begun func()) (sc
 	case call.Verb == scheduling.Start && now.Status == scheduling.Available && now.record.value.Stage == inUse:
 		_, err = placeVolume.Call(ctx, d.disks, d.machine(now.Machine).value.Disks(), placing{call.Volume, now.record.value.Port})
 	case call.Verb == scheduling.Delete && now.Status == scheduling.Available:
-		err = d.delete(ctx, call.Volume, now.record)
+		err = d.delete(ctx, call.Volume, call.Owner, now.record)
 	}
 	if fleet.ReasonOf(err) == fleet.Mismatch {
 		err = nil // another operator was first, which the volume shows
@@ -232,7 +233,7 @@ func (d *Driver) create(ctx context.Context, call scheduling.Call) error {
 }
 
 // delete records its intent first, so that a late call fails before it destroys anything.
-func (d *Driver) delete(ctx context.Context, id fleet.VolumeID, v versioned[volumeRecord]) error {
+func (d *Driver) delete(ctx context.Context, id fleet.VolumeID, owner fleet.ClusterUID, v versioned[volumeRecord]) error {
 	if v.value.Stage == inUse {
 		v.value.Stage = deleting
 		if err := d.put(ctx, volumeRow+string(id), v.version, v.value); err != nil {
@@ -240,7 +241,12 @@ func (d *Driver) delete(ctx context.Context, id fleet.VolumeID, v versioned[volu
 		}
 		v = d.volume(id)
 	}
-	if _, err := dropVolume.Call(ctx, d.disks, d.machine(v.value.Machine).value.Disks(), drop{Volume: id}); err != nil {
+	disks := d.machine(v.value.Machine).value.Disks()
+	_, err := dropOwned.Call(ctx, d.disks, disks, drop{Volume: id, Owner: owner})
+	if errors.Is(err, rpc.ErrNoSuchCall) { // a machine that is yet to be upgraded has only its agent's check
+		_, err = dropVolume.Call(ctx, d.disks, disks, drop{Volume: id})
+	}
+	if err != nil {
 		return fmt.Errorf("delete %s on %s: %w", id, v.value.Machine, err)
 	}
 	v.value.Stage = deleted

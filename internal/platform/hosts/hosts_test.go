@@ -18,6 +18,8 @@ import (
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/node/agent"
+	"requorum/internal/node/volume"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/platform/orchestrator/contract"
@@ -135,6 +137,7 @@ func (b *bed) serve(name fleet.MachineID) {
 	require.NoError(b, err)
 	disks, err := hosts.OpenDisks(*part.Machine, orchestrator.MachineDir(site))
 	require.NoError(b, err)
+	disks.CheckOwner = agent.CheckOwner
 	l, err := net.Listen("tcp", part.Machine.Disks())
 	require.NoError(b, err)
 	b.halt[name] = b.background(func(ctx context.Context) { _ = disks.Serve(ctx, l, creds, part.Operators) })
@@ -160,7 +163,10 @@ func TestPlainHostsKeepThePlatformContract(t *testing.T) {
 	b := newBed(t)
 	contract.Run(t, contract.Platform{
 		One: b.drivers[0], Other: b.drivers[1],
-		Dir:     func(m fleet.MachineID) orchestrator.MachineDir { return orchestrator.MachineDir(b.sites[m]) },
+		Dir: func(m fleet.MachineID) orchestrator.MachineDir { return orchestrator.MachineDir(b.sites[m]) },
+		Own: func(dir string, id fleet.Identity) error {
+			return os.WriteFile(volume.ManifestPath(dir), volume.Manifest{Identity: id}.Encode(), 0o600)
+		},
 		Silence: func(m fleet.MachineID) func() { b.halt[m](); return func() { b.serve(m) } },
 	})
 }

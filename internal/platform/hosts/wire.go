@@ -36,6 +36,8 @@ var (
 	// makeVolume takes a Create, and returns the first of the member's ports.
 	makeVolume = rpc.New[scheduling.Call, int]("disks/make", pki.Operator).Version(2)
 	dropVolume = rpc.New[drop, rpc.None]("disks/drop", pki.Operator)
+	// dropOwned takes an Owner too.
+	dropOwned = dropVolume.Version(2)
 	// tellStable spares a new volume the wait for the machine's next announcement.
 	tellStable = rpc.New[stableAddresses, rpc.None]("disks/stable", pki.Operator)
 	// askStable returns the stable address that the machine was told for a cluster, if any.
@@ -208,4 +210,6 @@ type drop struct {
 	Volume fleet.VolumeID `json:"volume"`
 	// IfBlank spares a volume that holds anything.
 	IfBlank bool `json:"ifBlank,omitempty"`
+	// Owner is as in scheduling.Call.
+	Owner fleet.ClusterUID `json:"owner,omitempty"`
 }

@@ -22,8 +22,8 @@ var (
 	ListRows = rpc.New[RowsRequest, rpc.None]("member/rows", pki.Operator)
 	// ShowOldWrites reads the writes of one revision from such a volume.
 	ShowOldWrites = rpc.New[OldWritesRequest, []OldWrite]("agent/writes", pki.Operator)
-	// ReadOldCommit returns the last entry that the log of such a volume shows committed, whatever else is damaged.
-	ReadOldCommit = rpc.New[message.VolumeRef, fleet.Position]("agent/commit", pki.Operator)
+	// ReadOldCommit reads the log of such a volume, whatever else is damaged.
+	ReadOldCommit = rpc.New[message.VolumeRef, OldLog]("agent/commit", pki.Operator)
 	// ShowDissent reads the first writes by which a retired volume differs from its cluster.
 	ShowDissent = rpc.New[fleet.VolumeID, []OldWrite]("admin/dissent", pki.Admin)
 	// ExposeCopy has a member of a disputed cluster show its keys, though the alarm has not reached it.
@@ -100,4 +100,12 @@ func ReadRows(r io.Reader) (_ rows.Copy, failed func() error, _ error) {
 		return rows.Row{Place: at, Sum: binary.BigEndian.Uint32(b[12:])}, err == nil
 	}
 	return rows.Copy{Heading: h.Heading, Next: next}, func() error { return err }, nil
+}
+
+// OldLog is what a log shows by itself.
+type OldLog struct {
+	// Position is the last entry that it shows committed.
+	fleet.Position
+	// Last is where it ends. An agent of an earlier release leaves it zero.
+	Last fleet.Position `json:"last,omitzero"`
 }

@@ -47,9 +47,9 @@ func TestAVolumeThatUndoesAWriteInAPowerCutWaitsForItsKeeper(t *testing.T) {
 
 // powerCut has the members' machines and the keepers off, and the operators stopped until wake is called.
 type powerCut struct {
-	undone, behind drill.Member
-	machines       []fleet.MachineID
-	wake           func()
+	leader, undone, behind drill.Member
+	machines               []fleet.MachineID
+	wake                   func()
 }
 
 func undoInPowerCut(ctx context.Context, t *testing.T, d *drill.Drill) (cut powerCut, err error) {
@@ -57,31 +57,37 @@ func undoInPowerCut(ctx context.Context, t *testing.T, d *drill.Drill) (cut powe
 	if cut.machines, err = awaitKeepersApart(ctx, d); err != nil {
 		return cut, err
 	}
+	err = cut.strike(ctx, t, d, sim.Lose, cut.machines[3:]...)
+	return cut, err
+}
+
+// strike has the write acknowledged and undone. leaders is what becomes of the leader's volume.
+func (cut *powerCut) strike(ctx context.Context, t *testing.T, d *drill.Drill, leaders sim.Volumes, keepers ...fleet.MachineID) error {
 	leader, followers, err := roles(ctx, d, only)
 	if err != nil {
-		return cut, err
+		return err
 	}
 	client, err := connect(ctx, t, d, leader)
 	if err != nil {
-		return cut, err
+		return err
 	}
-	cut.undone, cut.behind = followers[0], followers[1]
+	cut.leader, cut.undone, cut.behind = leader, followers[0], followers[1]
 	cut.wake, err = stop(ctx, d, isOperator)
 	_, agentsErr := stop(ctx, d, agentsOf(leader, cut.undone, cut.behind))
 	if err = errors.Join(err, agentsErr, killMachines(ctx, d, sim.Keep, cut.behind)); err != nil {
-		return cut, err
+		return err
 	}
 	data, old := volume.DataDir(cut.undone.Dir), filepath.Join(t.TempDir(), "old")
 	wake, err := stop(ctx, d, func(p sim.Process) bool { return p.PID == cut.undone.PID })
 	err = errors.Join(err, os.CopyFS(old, os.DirFS(data)))
 	wake()
-	err = errors.Join(err, put(ctx, client, "last"), killMachines(ctx, d, sim.Keep, cut.undone), killMachines(ctx, d, sim.Lose, leader))
-	for _, keeper := range cut.machines[3:] {
+	err = errors.Join(err, put(ctx, client, "last"), killMachines(ctx, d, sim.Keep, cut.undone), killMachines(ctx, d, leaders, leader))
+	for _, keeper := range keepers {
 		err = errors.Join(err, d.Fleet.Kill(ctx, string(keeper), sim.Keep))
 	}
 	// A promise is not synced, so it goes with the power.
 	promise := filepath.Join(d.Fleet.MachineDir(cut.undone.Machine).State(), "promises", string(cut.undone.Volume))
-	return cut, errors.Join(err, os.Remove(promise), os.RemoveAll(data), os.CopyFS(data, os.DirFS(old)))
+	return errors.Join(err, os.Remove(promise), os.RemoveAll(data), os.CopyFS(data, os.DirFS(old)))
 }
 
 // awaitKeepersApart returns the three members' machines and then their keepers, once no member's machine is one.

@@ -27,15 +27,6 @@ func TestAKeeperThatReturnsTooLateRaisesAnIncidentAndGivesUpItsWrite(t *testing.
 			outcome = errors.Join(outcome, err)
 			return string(out)
 		}
-		until := func(holds func(fleet.Cluster) bool) error {
-			return await(ctx, 100*time.Millisecond, func() error {
-				c, err := d.Record(ctx, only)
-				if err == nil && !holds(c) {
-					err = fmt.Errorf("the record is %+v", c)
-				}
-				return err
-			})
-		}
 		cut, err := undoInPowerCut(ctx, t, d)
 		defer cut.wake()
 		if outcome = err; err != nil {
@@ -43,10 +34,10 @@ func TestAKeeperThatReturnsTooLateRaisesAnIncidentAndGivesUpItsWrite(t *testing.
 		}
 		outcome = errors.Join(d.Fleet.Revive(ctx, string(cut.behind.Machine)), d.Fleet.Revive(ctx, string(cut.undone.Machine)))
 		cut.wake()
-		outcome = errors.Join(outcome, until(func(c fleet.Cluster) bool { return c.Opened > 1 }), d.Fleet.Revive(ctx, drill.All), until(fleet.Cluster.HasUnsalvaged))
+		outcome = errors.Join(outcome, awaitRecord(ctx, d, func(c fleet.Cluster) bool { return c.Opened > 1 }), d.Fleet.Revive(ctx, drill.All), awaitRecord(ctx, d, fleet.Cluster.HasUnsalvaged))
 		during = run("status")
 		printed = run("salvage", only)
-		outcome = errors.Join(outcome, until(func(c fleet.Cluster) bool { return !c.HasUnsalvaged() }))
+		outcome = errors.Join(outcome, awaitRecord(ctx, d, func(c fleet.Cluster) bool { return !c.HasUnsalvaged() }))
 		after = run("salvage", only)
 		return outcome
 	}})
@@ -56,4 +47,14 @@ func TestAKeeperThatReturnsTooLateRaisesAnIncidentAndGivesUpItsWrite(t *testing.
 	require.Contains(t, during, "INCIDENT: WRITES WERE MISSED by a recovery of a.")
 	require.Contains(t, printed, `"key":"last"`)
 	require.Contains(t, after, `"key":"last"`, "the mirror is kept")
+}
+
+func awaitRecord(ctx context.Context, d *drill.Drill, holds func(fleet.Cluster) bool) error {
+	return await(ctx, 100*time.Millisecond, func() error {
+		c, err := d.Record(ctx, only)
+		if err == nil && !holds(c) {
+			err = fmt.Errorf("the record is %+v", c)
+		}
+		return err
+	})
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,11 +15,13 @@ import (
 	"sync"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/durable"
 	"requorum/internal/lab/sim/disk"
 	"requorum/internal/lab/sim/proc"
 	"requorum/internal/lab/sim/wire"
 	"requorum/internal/lab/world"
+	"requorum/internal/node/agent"
 	"requorum/internal/wire/rpc"
 )
 
@@ -122,7 +125,13 @@ func (h *host) detach(m wire.Move) error {
 		if exists(taken) || exists(shelved) || !exists(mounted) { // an earlier attempt took it
 			return h.discard(mounted)
 		}
-		return os.Rename(mounted, taken)
+		if err := os.Rename(mounted, taken); err != nil || m.Owner == "" {
+			return err
+		}
+		if err := agent.CheckOwner(taken, message.VolumeRef{UID: m.Owner, Volume: m.Volume}); err != nil {
+			return cmp.Or(os.Rename(taken, mounted), err)
+		}
+		return nil
 	})
 	if err != nil {
 		return err

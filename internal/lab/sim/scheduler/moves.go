@@ -41,9 +41,9 @@ func (s *scheduler) carryOut(ctx context.Context, call scheduling.Call, due time
 		time.Sleep(time.Until(due))
 		return s.place(ctx, call)
 	case scheduling.Detach:
-		return s.detach(ctx, call.Volume, due, false)
+		return s.detach(ctx, wire.Move{Volume: call.Volume}, due)
 	}
-	if err := s.detach(ctx, call.Volume, due, true); err != nil {
+	if err := s.detach(ctx, wire.Move{Volume: call.Volume, Discard: true, Owner: call.Owner}, due); err != nil {
 		return err
 	}
 	return s.update(call.Volume, func(r *record) { r.vanish(); r.Deleted = true })
@@ -85,13 +85,13 @@ func (s *scheduler) moveWith(ctx context.Context, method rpc.Method[wire.Move, r
 	return err
 }
 
-func (s *scheduler) detach(ctx context.Context, id fleet.VolumeID, due time.Time, discard bool) error {
-	machine := s.look(id).Machine
-	if machine == "" {
+func (s *scheduler) detach(ctx context.Context, move wire.Move, due time.Time) error {
+	move.Machine = s.look(move.Volume).Machine
+	if move.Machine == "" {
 		time.Sleep(time.Until(due))
 		return nil
 	}
-	return s.moveWith(ctx, wire.Detach, wire.Move{Volume: id, Machine: machine, Discard: discard}, due, (*record).detached)
+	return s.moveWith(ctx, wire.Detach, move, due, (*record).detached)
 }
 
 func (s *scheduler) attach(ctx context.Context, call scheduling.Call, due time.Time) error {
@@ -138,7 +138,7 @@ func (s *scheduler) place(ctx context.Context, call scheduling.Call) error {
 	}
 	address, err := ask(ctx, s, wire.Place, s.machines[call.Machine].Host, wire.Move{Volume: call.Volume, Machine: call.Machine, Stable: stable})
 	if fleet.ReasonOf(err) == fleet.Empty { // a member may still have its files open, so it is cut off first
-		return s.detach(ctx, call.Volume, time.Now(), false)
+		return s.detach(ctx, wire.Move{Volume: call.Volume}, time.Now())
 	} else if err != nil {
 		return err
 	}

@@ -40,6 +40,8 @@ type Move struct {
 	Former fleet.MachineID `json:"former,omitempty"`
 	// Stable is for Place to pass on.
 	Stable string `json:"stable,omitempty"`
+	// Owner is as in scheduling.Call.
+	Owner fleet.ClusterUID `json:"owner,omitempty"`
 	// New has Attach make an empty directory. Discard has Detach keep nothing.
 	New     bool         `json:"new,omitempty"`
 	Discard bool         `json:"discard,omitempty"`

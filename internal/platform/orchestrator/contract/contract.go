@@ -28,6 +28,8 @@ type Platform struct {
 	Dir        func(fleet.MachineID) orchestrator.MachineDir
 	// Silence cuts a machine off with its disks, and returns what undoes that.
 	Silence func(fleet.MachineID) (undo func())
+	// Own makes a volume's directory say that it holds a member's data.
+	Own func(dir string, id fleet.Identity) error
 }
 
 type suite struct {
@@ -44,6 +46,7 @@ func Run(t *testing.T, p Platform) {
 	for name, test := range map[string]func(suite){
 		"a placed volume has a directory and an address of its own": suite.places,
 		"a late call changes nothing":                               suite.ignoresLateCalls,
+		"a deletion spares another cluster's data":                  suite.sparesAnothers,
 		"operators that race make one volume":                       suite.makesOne,
 		"operators that race put no two members on one machine":     suite.keepsApart,
 		"a silent machine's volume is not gone":                     suite.keepsSilentVolumes,
@@ -125,6 +128,21 @@ func (s suite) ignoresLateCalls() {
 		require.Equal(s, []any{v.Machine, v.Address}, []any{after.Machine, after.Address}, verb)
 		require.FileExists(s, s.data(v), verb)
 	}
+}
+
+func (s suite) sparesAnothers() {
+	v := s.place("swapped.1")
+	require.NoError(s, s.Own(filepath.Dir(s.data(v)), fleet.Identity{UID: "theirs", Volume: "other.1", Member: fleet.NewMemberID(1, 1)}))
+	order := func(owner fleet.ClusterUID) scheduling.Call {
+		call := s.read(s.One, v.ID).Call(scheduling.Delete, "")
+		call.Owner = owner
+		return call
+	}
+	_, err := s.One.Do(s.Context(), order("ours"), func() {})
+	require.ErrorContains(s, err, "holds the data of other.1")
+	require.FileExists(s, s.data(v))
+	require.Equal(s, scheduling.Gone, s.do(order("theirs")).Status)
+	require.NoFileExists(s, s.data(v))
 }
 
 func (s suite) makesOne() {

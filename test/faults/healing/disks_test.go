@@ -28,8 +28,10 @@ func (p patient) delay(m drill.Member, calls string, by time.Duration, flags ...
 	flags = append(flags, "-f", "-qq", "-o", os.DevNull, "-p", strconv.Itoa(m.PID),
 		"-e", "trace="+calls, "-e", fmt.Sprintf("inject=%s:delay_enter=%d", calls, by.Microseconds()))
 	strace := exec.Command("strace", flags...)
-	strace.Stderr = os.Stderr
+	// Every other system call of the member waits for strace too, so on a busy machine that must go first.
+	strace.Stderr, strace.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setsid: true}
 	require.NoError(p, strace.Start())
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", strace.Process.Pid), []byte("-15"), 0) // only root may
 	stop = sync.OnceFunc(func() {
 		_ = strace.Process.Signal(syscall.SIGKILL)
 		_ = strace.Wait()

@@ -1,6 +1,7 @@
 package fleetfile
 
 import (
+	"cmp"
 	"regexp"
 
 	"requorum/internal/core/fleet"
@@ -19,9 +20,10 @@ func (r *reader) longestName() int {
 	return MaxNameLength
 }
 
-// CheckNewName refuses a name that no file could give to a new cluster.
+// CheckNewName refuses a name that no file or EtcdCluster could give to a new cluster.
 func CheckNewName(name fleet.ClusterName) error {
-	if len(countSuffix.ReplaceAllString(string(name), "")) > MaxNameLength {
+	_, own, _ := name.Namespace()
+	if len(countSuffix.ReplaceAllString(cmp.Or(own, string(name)), "")) > MaxNameLength {
 		return fleet.Refuse(fleet.Invalid, "a new cluster's name is up to %d letters, digits and inner hyphens, not %q", MaxNameLength, name)
 	}
 	return nil

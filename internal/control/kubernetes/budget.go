@@ -36,7 +36,7 @@ func (c *Controller) budget(ctx context.Context, w world, now time.Time) (failur
 		}
 	}
 	pods := slices.DeleteFunc(slices.Clone(w.pods), func(p *corev1.Pod) bool { return !isMachine(p) })
-	spent, outdated := slices.ContainsFunc(pods, isUnready), outdatedAmong(pods, pointers(sets.Items))
+	spent, outdated := slices.ContainsFunc(pods, w.staysUnready), outdatedAmong(pods, pointers(sets.Items))
 	for _, pod := range pods {
 		// Kubernetes lets an unready pod go even from a spent budget, though its members may vote. A rollback depends on that.
 		_, answers := w.machineIn(pod)
@@ -45,6 +45,13 @@ func (c *Controller) budget(ctx context.Context, w world, now time.Time) (failur
 		failures = errors.Join(failures, about(pod.Name, client.IgnoreNotFound(err)))
 	}
 	return failures
+}
+
+// staysUnready reports whether a pod spends the budget until the next pass at least. One whose gate is open,
+// or is about to be, can be ready at any moment.
+func (w world) staysUnready(pod *corev1.Pod) bool {
+	opens := has(pod, rejoined) || hasRejoined(pod, w) && conditionOf(pod, rejoined).Reason != upgradeStopped
+	return pod.DeletionTimestamp != nil || isUnready(pod) && !opens
 }
 
 // label sets the evictionLabel of a pod, unless that has changed since it was read.

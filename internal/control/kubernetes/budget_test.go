@@ -57,3 +57,28 @@ func TestAMachineThatRunsIsHeldBeforeItIsReadyUnlessItIsToBeReplaced(t *testing.
 		require.Equal(t, want, stored[corev1.Pod](s, "m").Labels[evictionLabel])
 	}
 }
+
+func TestAMachineIsHeldBeforeAnUnreadyOneGivesTheBudgetBack(t *testing.T) {
+	stopped := pod("other", "machine", "new", corev1.ContainersReady)
+	stopped.Status.Conditions = append(stopped.Status.Conditions, notRejoined(upgradeStopped, ""))
+	for name, c := range map[string]struct {
+		other *corev1.Pod
+		want  string
+	}{
+		"its container may restart":      {pod("other", "machine", "new", rejoined), evictionHeld},
+		"its gate is about to open":      {pod("other", "machine", "new", corev1.ContainersReady), evictionHeld},
+		"it has yet to start":            {pod("other", "machine", "new"), ""},
+		"a rollback must be able to act": {stopped, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, w := newServer(t, "etcd"), worldWith(message.Degraded, "192.0.2.1")
+			w.clusters["shop"] = message.Summary{State: message.Degraded, Members: 3, Voters: 2}
+			machine := w.machines[0]
+			machine.ID, machine.Host, c.other.Status.PodIP = "other", "192.0.2.2", "192.0.2.2"
+			s.add(pod("m", "machine", "new", corev1.PodReady))
+			w.machines, w.pods = append(w.machines, machine), []*corev1.Pod{stored[corev1.Pod](s, "m"), c.other}
+			require.NoError(t, s.controller().budget(t.Context(), w, time.Now()))
+			require.Equal(t, c.want, stored[corev1.Pod](s, "m").Labels[evictionLabel])
+		})
+	}
+}

@@ -234,7 +234,7 @@ func (g *globals) showPlan(w io.Writer, p shownPlan) {
 	table.flush()
 	if p.ArchivedRevision != 0 {
 		how := "--accept-data-loss --reason 'WHY'"
-		if p.look.Record.Unproved != nil { // it can't be restored in place
+		if p.look.Record.MayLackDecisions() { // it can't be restored in place
 			how = "--as NEW"
 		}
 		fmt.Fprintf(w, "\nThe archived log goes further than an override would, to revision %d. To restore from it:\n  %s\n",

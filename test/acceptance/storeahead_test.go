@@ -1,16 +1,18 @@
 package acceptance
 
 import (
-	"errors"
+	"context"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/access"
 )
@@ -26,17 +28,75 @@ func TestAClusterThatTheStoreIsAheadOfStopsServing(t *testing.T) {
 	term := fleet.Generation(100).FirstTerm() // which no election or recovery reaches meanwhile
 	later := backup.Segment{After: fleet.Position{Term: term, Index: 900}, Last: fleet.Position{Term: term, Index: 920}, Revision: 22, At: time.Now()}
 	require.NoError(t, store.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: u.shopUID()}, &later, backup.Contents{}))
-	var state message.State
-	u.eventually(func(t *assert.CollectT) {
-		out, _ := u.try("backup", "shop")
-		require.Contains(t, out, "the backup store has entry")
-	})
-	u.eventually(func(t *assert.CollectT) {
-		state = report[access.Explanation](t, u, "explain", "shop").Summary.State
-		require.Contains(t, []message.State{message.Healthy, message.Blocked}, state)
-	})
-	if state == message.Healthy {
-		err = errors.New("it serves without the store's last writes")
+	blockedByABackup := func() {
+		u.eventually(func(t *assert.CollectT) {
+			out, _ := u.try("backup", "shop")
+			require.Contains(t, out, "the backup store has entry")
+			require.NotEqual(t, message.Healthy, report[access.Explanation](t, u, "explain", "shop").Summary.State)
+		})
 	}
-	known.Bug{Name: "a copy serves on behind its store", Symptom: "serves without"}.Always(t, err)
+	blockedByABackup()
+	u.await(message.Blocked, 1)
+
+	// A stray object leaves no trace once it is gone.
+	segments, _ := filepath.Glob(filepath.Join(dir, "~log", "shop", "*", "*.gz")) // the pattern is valid
+	require.NoError(t, os.Remove(segments[len(segments)-1]))
+	u.await(message.Healthy, 1)
+	require.Less(t, report[access.Explanation](t, u, "explain", "shop").Record.NextGeneration(), fleet.Generation(100))
+	u.run("backup", "shop")
+
+	// An override goes past one that stays.
+	require.NoError(t, store.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: u.shopUID()}, &later, backup.Contents{}))
+	blockedByABackup()
+	u.keepShop()
+	u.await(message.Healthy, 101)
+	u.awaitOnlyKeys(u.etcd(), "early")
+	u.run("backup", "shop")
+	u.run("audit")
+}
+
+func (u user) awaitOnlyKeys(etcd *clientv3.Client, want ...string) {
+	u.eventually(func(t *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(u.t.Context(), 5*time.Second)
+		defer cancel()
+		got, err := etcd.Get(ctx, "", clientv3.WithPrefix())
+		require.NoError(t, err)
+		var keys []string
+		for _, kv := range got.Kvs {
+			keys = append(keys, string(kv.Key))
+		}
+		require.ElementsMatch(t, want, keys)
+	})
+}
+
+func TestACopyThatClaimsTheStoreWaitsForAChoiceOfHistory(t *testing.T) {
+	t.Parallel()
+	for kept, choose := range map[string]func(smallHosts){
+		"copy": func(h smallHosts) { h.keepShop() },
+		"original": func(h smallHosts) {
+			h.run("restore", "shop", "--latest", "--accept-data-loss", "--reason", "the original had the clients")
+		},
+	} {
+		t.Run(kept, func(t *testing.T) {
+			t.Parallel()
+			h := onSmallHosts(t, 11000)
+			h.create()
+			h.awaitArchived(h.put(h.members(), "early"))
+			h.run("backup", "shop")
+			forgetFloor := h.putBackAfter(func() { h.awaitArchived(h.put(h.members(), "original")) })
+			forgetFloor()
+			h.turnOn(h.machines...)
+			h.stop[h.operator] = h.serve(h.operator, "--installation", "copy", "--lease", "2s")
+			h.await(message.Healthy, 1)
+			h.put(h.members(), "copy")
+
+			h.run("store", "claim", "--reason", "the original is gone")
+			h.await(message.Blocked, 1)
+			choose(h)
+			h.await(message.Healthy, 2)
+			h.awaitOnlyKeys(h.members(), "early", kept)
+			h.awaitArchived(h.put(h.members(), "afterwards"))
+			h.run("backup", "shop")
+		})
+	}
 }

@@ -32,6 +32,7 @@ func (h smallHosts) requireBlockedByADeletion() {
 		out, _ := h.try("explain", "shop")
 		require.Contains(t, out, "requorum delete shop --destroy-data")
 	})
+	h.await(message.Blocked, 1)
 }
 
 func (u user) keepShop() {
@@ -58,9 +59,17 @@ func TestARebuildBlocksAClusterWhoseDeletionStillWaited(t *testing.T) {
 }
 
 // copyBesideADeletion leaves the fleet off and as it was with shop, and the store with the note of its deletion.
-// The result takes the later floor of the ledger out of the store, as if only machines had held it.
 func (h smallHosts) copyBesideADeletion() (forgetFloor func()) {
 	h.create()
+	return h.putBackAfter(func() {
+		h.run("delete", "shop", "--destroy-data", "--no-backup")
+		h.awaitNone()
+	})
+}
+
+// putBackAfter copies the fleet, lets the original run on, and leaves the copy in its place, turned off.
+// The result takes the later floor of the ledger out of the store, as if only machines had held it.
+func (h smallHosts) putBackAfter(original func()) (forgetFloor func()) {
 	h.savedRows()
 	h.stop[h.operator]()
 	h.turnOff()
@@ -72,8 +81,7 @@ func (h smallHosts) copyBesideADeletion() (forgetFloor func()) {
 	h.turnOn(h.machines...)
 	h.stop[h.operator] = h.serve(h.operator, smallHostsFlags...)
 	h.eventually(func(t *assert.CollectT) { h.mustRun(t, "list") })
-	h.run("delete", "shop", "--destroy-data", "--no-backup")
-	h.awaitNone()
+	original()
 	h.stop[h.operator]()
 	h.turnOff()
 	for _, f := range putBack {

@@ -62,6 +62,10 @@ func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none
 	if decided < 0 {
 		return none, fleet.Refuse(fleet.NotFound, "no record says when generation %d ended", loss.Opened)
 	}
+	if o := history.Certificates[decided].Override; o != nil && o.Block.Cause == fleet.Behind {
+		_ = s.Backups.NoteGivenUp(ctx, storeOf(record), loss.Opened) // or this is found once more
+		return none, fleet.Refuse(fleet.Diverged, "the store has another history under those revisions")
+	}
 	req := api.StoreSealedRequest{Identity: freshest.request.Identity, At: history.Certificates[decided].At}
 	for _, era := range stored.Eras {
 		if era.To.Revision < record.History {

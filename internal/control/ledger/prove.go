@@ -237,7 +237,7 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 			return survey, nil, err
 		}
 		// The volumes speak for a record only if nothing was decided while they were read.
-		if exists && (was.Unproved == nil || now.Unproved == nil || was.Generation != now.Generation) {
+		if exists && (!was.MayLackDecisions() || !now.MayLackDecisions() || was.Generation != now.Generation) {
 			continue
 		}
 		next, known := restate.Record(s.CopyOf(now), found)
@@ -338,7 +338,7 @@ func (c *cache) unproved() (names []fleet.ClusterName) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for name, r := range c.records {
-		if r.Unproved != nil && !r.Pause.Active(time.Now()) && !c.settings.Pause.Active(time.Now()) {
+		if r.MayLackDecisions() && !r.Pause.Active(time.Now()) && !c.settings.Pause.Active(time.Now()) {
 			names = append(names, name)
 		}
 	}

@@ -115,6 +115,9 @@ func (o *Operator) backUp(ctx context.Context, c fleet.Cluster, request api.Back
 			failure = err
 		}
 	}
+	if reason := fleet.ReasonOf(failure); reason == fleet.Behind || reason == fleet.Diverged || reason == fleet.RolledBack {
+		_ = o.compareOneWithStore(ctx, c.Spec.Name) // or once its archive is late
+	}
 	return fleet.Backup{}, cmp.Or[error](failure, fleet.Refuse(fleet.Busy, "no member of %s both serves and is free to be backed up", c.Spec.Name))
 }
 
@@ -130,6 +133,9 @@ func (o *Operator) backUpNow(ctx context.Context, req api.BackUpRequest) (fleet.
 		}
 		if record.UID != req.UID {
 			return fleet.Backup{}, fleet.Refuse(fleet.Mismatch, "%s is now another cluster of the same name", req.Cluster)
+		}
+		if record.BehindStore() {
+			return fleet.Backup{}, fleet.Refuse(fleet.Behind, "%s is blocked: %s", req.Cluster, record.Unproved.Why)
 		}
 		request := o.Backups.request(record.Cluster)
 		if req.KeepAll {

@@ -23,7 +23,7 @@ func (p *planner) foreseeFence(confirmed bool) fence.Fence {
 }
 
 func (p *planner) fenceOf(v evidence.Verdict, confirmed, foreseen bool, sealed func(fleet.Testimony) bool) fence.Fence {
-	c := fence.Case{Cluster: p.Cluster, Clocks: p.Policy.Clocks, Rebuilt: p.Cluster.Unproved != nil, Confirmed: confirmed, Wardens: p.wardensServe()}
+	c := fence.Case{Cluster: p.Cluster, Clocks: p.Policy.Clocks, Rebuilt: p.Cluster.MayLackDecisions(), Confirmed: confirmed, Wardens: p.wardensServe()}
 	for _, m := range p.Cluster.Members {
 		if t := p.Volumes[m.Volume].testimony(); t != nil && sealed(*t) && p.current(m, *t, v.Problems[m.Volume]) {
 			c.Sealed = append(c.Sealed, m.Volume)

@@ -14,7 +14,7 @@ func MayRestore(c fleet.Cluster, look message.Assessment, confirmedStopped bool)
 	// A generation that is blocked before it opens is given up as by any override.
 	opening := c.Phase == fleet.Opening && (look.Block == nil || c.Generation != look.Record.Generation)
 	switch {
-	case c.Deleting || c.Opened == 0 || c.Override != nil || c.Unproved != nil || opening || c.UID != look.Record.UID:
+	case c.Deleting || c.Opened == 0 || c.Override != nil || c.MayLackDecisions() || opening || c.UID != look.Record.UID:
 		return fleet.Refuse(fleet.Busy, "%s can't be restored in place now, though it can as a new cluster: %s", c.Spec.Name, look.Conclusion)
 	case look.Block != nil && look.Fence.Kind == fence.NeedsWord && !confirmedStopped:
 		return fleet.Refuse(fleet.Unsealed, "the missing members of %s may still answer clients: %s. Once you know that they are off, add --confirm-stopped", c.Spec.Name, look.Fence.Why)
@@ -29,6 +29,9 @@ func Restore(c fleet.Cluster, outage *fleet.Block, to fleet.Backup, reached flee
 	block := fleet.Block{
 		Plan: fmt.Sprint("restore-", to.Revision), Cause: fleet.RolledBack, Why: fmt.Sprintf("it is restored to revision %d", to.Revision),
 		Backup: &to, GuaranteedRevision: to.Revision, LostRevisions: int64(max(reached-usedFrom, 0)),
+	}
+	if c.BehindStore() {
+		block.Cause = fleet.Behind
 	}
 	if outage != nil {
 		block.Missing, block.Need, block.Reach = outage.Missing, max(outage.Need, 1), outage.Reach

@@ -221,7 +221,7 @@ func (p *planner) served(t fleet.Testimony) bool {
 
 // soundFrom is the first history that no override gave up. Until a rebuilt record is proved, any may have been.
 func (p *planner) soundFrom() fleet.Revision {
-	if p.Cluster.Unproved != nil {
+	if p.Cluster.MayLackDecisions() {
 		return max(p.Cluster.History, p.Cluster.LeapPast)
 	}
 	return p.Cluster.History

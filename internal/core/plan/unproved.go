@@ -136,6 +136,8 @@ func (p *planner) unproved() {
 	switch {
 	case c.Held():
 		p.blockOn(doubt)
+	case c.Override != nil && p.belowStore():
+		p.leapPastStore()
 	case c.Override != nil:
 		testified := p.takeTestimony(c.Generation)
 		p.override(p.evidence(), testified && !stale, nil)
@@ -143,7 +145,7 @@ func (p *planner) unproved() {
 		var testified bool
 		pending := p.putBack()
 		if !pending {
-			testified = p.takeTestimony(0)
+			testified = p.takeTestimony(p.sealInDoubt())
 		}
 		if stale {
 			p.blockOn(doubt)
@@ -163,6 +165,15 @@ func (p *planner) unproved() {
 		offer.Plan = doubt.Plan + offer.Plan
 		p.blockOn(&offer)
 	}
+}
+
+// sealInDoubt is the generation to seal while the record is unproved, or zero. Voters that are all in touch renew each
+// other's leases, so only a seal stops a cluster that the store speaks against.
+func (p *planner) sealInDoubt() fleet.Generation {
+	if c := p.Cluster; c.Phase == fleet.Closing && c.Unproved != nil && (c.BehindStore() || c.Unproved.Cause == fleet.Condemned) {
+		return c.Generation
+	}
+	return 0
 }
 
 func (p *planner) blockOn(b *fleet.Block) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -17,14 +16,15 @@ import (
 
 var errUnwritten = errors.New("the log does not show the committed entry yet")
 
-// otherHistory is definite with Diverged. With Behind, the member may only be lagging, or too new to compare.
+// otherHistory is definite with Diverged. With Behind, the member may only be lagging, or too new to compare, or a clock may
+// be wrong. RolledBack is for the last two in a store that was taken over, where the operators block the cluster for them too.
 func otherHistory(reason fleet.Reason, c backup.Cluster, at fleet.Position) error {
 	return fleet.Refuse(reason, "the backup store has entry %[1]s of %[2]s, and this member does not. If the cluster was copied or put back, it is not backed up until you choose: "+
 		"`requorum restore %[2]s --latest` goes back to what the store has, and moving %[2]s/%[3]s/ and ~log/%[2]s/%[3]s/ out of the store keeps what the cluster has", at, c.Name, c.UID)
 }
 
 func isOtherHistory(err error) bool {
-	return fleet.ReasonOf(err) == fleet.Behind || fleet.ReasonOf(err) == fleet.Diverged
+	return fleet.ReasonOf(err) == fleet.Behind || fleet.ReasonOf(err) == fleet.Diverged || fleet.ReasonOf(err) == fleet.RolledBack
 }
 
 // storeEnd is the store's newest snapshot, and its archive from there or from where that ends.
@@ -40,9 +40,7 @@ func (e storeEnd) lastSegment() (g backup.Segment) {
 	return g
 }
 
-func (e storeEnd) newest() fleet.Position {
-	return slices.MaxFunc([]fleet.Position{e.lastSegment().Last, e.base.Applied}, fleet.Position.Compare)
-}
+func (e storeEnd) newest() fleet.Position { return backup.EndOf(e.base, e.segments) }
 
 // readStoreEnd refuses if the log in dir does not go on from what the store has.
 func readStoreEnd(ctx context.Context, store *backup.Store, c backup.Cluster, dir string) (end storeEnd, err error) {
@@ -66,8 +64,11 @@ func (e storeEnd) compare(ctx context.Context, store *backup.Store, c backup.Clu
 		return cmp.Or(err, errUnwritten)
 	case newest.Compare(log.Last) > 0:
 		return otherHistory(fleet.Behind, c, newest)
-	case newest.Compare(log.Base) > 0 && !log.Has(newest), len(e.segments) == 0 && writtenSince(dir, e.base):
+	case newest.Compare(log.Base) > 0 && !log.Has(newest):
 		return otherHistory(fleet.Diverged, c, newest)
+	case len(e.segments) == 0 && writtenSince(dir, e.base):
+		_ = store.NoteOtherHistory(ctx, c, newest) // or in the next round
+		return perhapsOtherHistory(ctx, store, c, newest)
 	case newest.Index == 0:
 		return nil
 	}
@@ -83,9 +84,16 @@ func (e storeEnd) compare(ctx context.Context, store *backup.Store, c backup.Clu
 	}
 	doubted, err := store.MayEndOtherHistory(ctx, c, newest)
 	if doubted {
-		return otherHistory(fleet.Behind, c, newest)
+		return perhapsOtherHistory(ctx, store, c, newest)
 	}
 	return err
+}
+
+func perhapsOtherHistory(ctx context.Context, store *backup.Store, c backup.Cluster, at fleet.Position) error {
+	if takenOver, _ := store.AwaitsAgreement(ctx, c); takenOver { // a failure only leaves the cluster serving until the next round
+		return otherHistory(fleet.RolledBack, c, at)
+	}
+	return otherHistory(fleet.Behind, c, at)
 }
 
 // writtenSince reports whether a log's entry at a snapshot's term and index is younger than the snapshot. Retention leaves an idle

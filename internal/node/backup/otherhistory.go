@@ -13,8 +13,24 @@ import (
 // one that does not, such as a new member's, the store keeps two reasons for doubt: that another member has found the
 // entry to differ, and that none has found it the same since this installation took the store from another.
 
+// End returns the last entry in a cluster's newest snapshot or its archive, or zero.
+func (s *Store) End(ctx context.Context, c Cluster) (fleet.Position, error) {
+	base, segments, err := s.Latest(ctx, c)
+	return EndOf(base, segments), err
+}
+
+// EndOf is End, for what Latest returned.
+func EndOf(base fleet.Backup, segments []Segment) fleet.Position {
+	if n := len(segments); n > 0 && segments[n-1].Last.Compare(base.Applied) > 0 {
+		return segments[n-1].Last
+	}
+	return base.Applied
+}
+
+func (c Cluster) otherHistories() string { return c.prefix() + "other-history-" }
+
 func (c Cluster) otherHistoryKey(end fleet.Position) string {
-	return fmt.Sprintf("%sother-history-%x-%x.txt", c.prefix(), uint64(end.Term), uint64(end.Index))
+	return fmt.Sprintf("%s%x-%x.txt", c.otherHistories(), uint64(end.Term), uint64(end.Index))
 }
 
 // NoteOtherHistory says that the running cluster does not go on from the store's last entry.
@@ -45,6 +61,19 @@ func (s *Store) MayEndOtherHistory(ctx context.Context, c Cluster, end fleet.Pos
 	return !slices.ContainsFunc(a.Records, func(held fleet.RecordCopy) bool {
 		return held.Record.Opened > end.Term.Generation() && BeginsHistory(held.Record)
 	}), nil
+}
+
+// AwaitsAgreement reports whether the store was taken over, and no member has since found it to have the cluster's own history.
+func (s *Store) AwaitsAgreement(ctx context.Context, c Cluster) (bool, error) {
+	missing, err := s.missingAgreement(ctx, c)
+	return missing != "", err
+}
+
+// NeverDoubted reports whether the store shows that it has no such doubt about any of a cluster's entries.
+func (s *Store) NeverDoubted(ctx context.Context, c Cluster) bool {
+	noted, unlisted := s.objects(ctx, c.otherHistories())
+	awaits, err := s.AwaitsAgreement(ctx, c)
+	return unlisted == nil && err == nil && len(noted) == 0 && !awaits
 }
 
 // NoteSameHistory says that the running cluster goes on from what the store has, if that is yet to be said.

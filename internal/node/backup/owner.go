@@ -122,6 +122,14 @@ func (s *Store) isOwner(ctx context.Context) (bool, error) {
 	return true, nil
 }
 
+// Owns reports whether the store is marked, and shows this installation as the only owner just now.
+func (s *Store) Owns(ctx context.Context) (bool, error) {
+	if err := s.marked(ctx); err != nil {
+		return false, err
+	}
+	return s.isOwner(ctx)
+}
+
 // Own makes this installation the owner of the fleet's part of a marked store, unless that has one.
 func (s *Store) Own(ctx context.Context) error {
 	if err := s.marked(ctx); err != nil {

@@ -60,14 +60,15 @@ func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
 	case r.forgetful && r.mirrorsMayHaveSpoken():
 		b.Why, elsewhere = "the mirrors of a majority are sealed or gone, so a later generation may be on machines that are off", true
 	case r.condemned:
-		b.Cause, b.Need, b.Why, elsewhere = fleet.RolledBack, 0, "it may have been deleted", true
+		b.Why = "it may have been deleted"
 	default:
 		return nil
 	}
 	if len(r.unread) == 0 && !elsewhere {
 		b.Cause = fleet.Empty
 	}
-	if r.condemned {
+	if r.condemned && !r.contested {
+		b.Cause, b.Need = fleet.Condemned, 0
 		b.Why += fmt.Sprintf(". The backup store shows an order to delete it, given to the lost ledger or to another copy of this fleet. "+
 			"`requorum delete %s --destroy-data` carries that out, and an override keeps the cluster", r.old.Spec.Name)
 	}

@@ -191,6 +191,9 @@ func (f Findings) newestRecord(left fleet.RecordCopy, uid fleet.ClusterUID) flee
 	}
 	c := newest.Record.Clone()
 	c.Pause = nil // no copy is made when a pause ends
+	if c.BehindStore() { // which says nothing against the record
+		c.Unproved = nil
+	}
 	if was := left.Record; was.UID == uid || was.UID == fleet.UnknownUID(f.Name) && mayHold(was, uid) {
 		c.Deleting, c.Pause = c.Deleting || was.Deleting, was.Pause
 		c.LeaseBound.Longest = max(c.LeaseBound.Longest, was.LeaseBound.Longest) // a later generation's copy may be older than a raise

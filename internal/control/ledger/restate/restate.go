@@ -84,7 +84,11 @@ type Stored struct {
 func Record(left fleet.RecordCopy, found Findings) (fleet.Cluster, bool) {
 	r := read(left, found)
 	c, exists := r.restate(found)
-	return r.withLapse(c), exists
+	c = r.withLapse(c)
+	if was := left.Record; was.BehindStore() && was.UID == c.UID && c.Unproved == nil && c.Opened == was.Opened {
+		c.BlockBehindStore(was.Unproved.Reach)
+	}
+	return c, exists
 }
 
 func (r reading) restate(found Findings) (fleet.Cluster, bool) {

@@ -65,7 +65,7 @@ func (o onCall) deletedAfterARestore(seed string) fleet.Cluster {
 	return c
 }
 
-func TestTheNameOfADeletedClusterThatTheLastReleaseRestoredIsFree(t *testing.T) {
+func TestDeletingWhatTheLastReleaseRestoredFreesNoOriginalsName(t *testing.T) {
 	o := onCall{admintest.Start(t), t}
 	require.NoError(t, o.Backups.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: "u"}, &backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now()}, backup.Contents{}))
 	restored := o.deletedAfterARestore("shop/imported/gone")
@@ -74,6 +74,11 @@ func TestTheNameOfADeletedClusterThatTheLastReleaseRestoredIsFree(t *testing.T) 
 	record, err := o.Store.Put(t.Context(), ledger.Record{Cluster: fleet.NewCluster(restored.UID, restored.Spec)}, nil)
 	require.NoError(t, err)
 	require.NoError(t, o.Store.Delete(t.Context(), record))
+	require.Contains(t, o.run(0, apply...), "BLOCKED", "that may have been a rehearsal")
+
+	held, err := o.Store.Put(t.Context(), ledger.Record{Cluster: fleet.Inherit("u", restored.Spec, 5, fleet.LeaseBound{})}, nil)
+	require.NoError(t, err)
+	require.NoError(t, o.Store.Delete(t.Context(), held))
 	require.NotContains(t, o.run(0, apply...), "BLOCKED")
 }
 

@@ -10,4 +10,4 @@
 
 **Cost.** `restore --all` exits 3 for a cluster that left only its record, where it had exited 0 with a notice. Its name is blocked until it is deleted and applied again.
 
-**What remains,** as a model tester showed. If the original wrote nothing after such a rehearsal, the name is still freed. Release ddde32ba left the same objects for that as for a true restore and deletion, whose name must be free. The backups stay whole.
+**A last case,** which a model tester showed. If the original wrote nothing after such a rehearsal, the name was still freed. Release ddde32ba left the same objects for that as for a true restore and deletion, so no rule can tell them apart. A deleted likely successor now frees no name. The cost is that a true restore's name is blocked once after its deletion, until that record is deleted too. `cli` `TestDeletingWhatTheLastReleaseRestoredFreesNoOriginalsName` shows it, and replaces the test which wanted the name free. The backups stay whole.

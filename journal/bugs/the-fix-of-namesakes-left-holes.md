@@ -10,4 +10,4 @@
 
 The same tester saw `delete` promise to store later writes while an old operator lost them. The message now names that condition, and the loss is a known issue.
 
-A second model then read these fixes. The first trusted a likely successor even if the forerunner was written afterwards, as release ddde32ba did. That was [mended later](apply-opened-a-lost-name-empty.md).
+A second model then read these fixes. The first trusted a likely successor even if the forerunner was written afterwards, as release ddde32ba did. That fix was [undone later](apply-opened-a-lost-name-empty.md).

@@ -78,12 +78,6 @@ func (s *Server) inherit(ctx context.Context, spec fleet.Spec) (*fleet.Cluster, 
 	if err != nil || len(e.open) == 0 {
 		return nil, err
 	}
-	// This fleet has restored the name already, and has since deleted that cluster. It was only a rehearsal if the original wrote on.
-	if heir := e.open[0].PossibleSuccessor; len(e.open) == 1 && heir != "" && !e.open[0].MayHaveOutlived(e.find(heir).Account) {
-		if deleted, err := s.Store.WasDeleted(ctx, spec.Name, heir); deleted || err != nil {
-			return nil, err
-		}
-	}
 	return new(fleet.Inherit(e.uid(), spec, e.open[0].Highest(), e.open[0].LeaseBound)), nil
 }
 

@@ -61,11 +61,6 @@ func (r Remains) Survives() bool {
 	return (r.HasData() || opened) && r.Deleted.IsZero() && r.Successor == ""
 }
 
-// MayHaveOutlived reports whether it may have been written after another cluster had opened.
-func (r Remains) MayHaveOutlived(other Account) bool {
-	return r.FallsShort() || r.Chain.Reaches().Time.After(other.firstOpened())
-}
-
 // firstOpened is the earliest opening that a record shows, or zero.
 func (a Account) firstOpened() (never time.Time) {
 	for _, held := range a.Records {

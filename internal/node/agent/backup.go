@@ -45,8 +45,8 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 	}
 	defer store.Close()
 	cluster := backup.Cluster{Name: req.Identity.Volume.Cluster(), UID: req.Identity.UID}
-	// A store that can't be listed is tried all the same.
-	if _, err := readStoreEnd(ctx, store, cluster, volume.DataDir(p.Volume)); isOtherHistory(err) {
+	// A store that can't be listed is tried all the same, unless it may have another history.
+	if _, err := readStoreEnd(ctx, store, cluster, volume.DataDir(p.Volume)); isOtherHistory(err) || err != nil && !store.NeverDoubted(ctx, cluster) {
 		return none, err
 	}
 	if req.Routine && a.ArchiveEvery > 0 && backup.IsLarge(state.Bytes) {

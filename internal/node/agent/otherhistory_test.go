@@ -93,3 +93,18 @@ func TestAMemberThatIsTooNewToCompareAddsNothingToAnotherHistory(t *testing.T) {
 		return strings.Contains(err.Error(), "the backup store has entry")
 	})
 }
+
+func TestNoSnapshotJoinsAnotherHistoryWhileTheArchiveCannotBeListed(t *testing.T) {
+	c := newWorld(t).newMachine().create("shop")
+	store, err := backup.Open(t.Context(), c.BackupURL)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, store.Mark(t.Context()))
+	archive := filepath.Join(c.BackupURL, "~log")
+	require.NoError(t, os.Symlink(archive, archive))
+	must(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id})
+
+	require.NoError(t, store.NoteOtherHistory(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID}, fleet.Position{Term: c.state().Term, Index: 900}))
+	_, err = call(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id})
+	require.Error(t, err)
+}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,19 +12,21 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// FinishRestore stores what a cluster's last loss gave up, if that was a restore and its command has not done so.
-func (s *Server) FinishRestore(ctx context.Context, c fleet.Cluster) error {
-	loss := c.Losses[len(c.Losses)-1]
+// FinishRestores stores what each of a cluster's restores since a time gave up, unless its command has done so.
+func (s *Server) FinishRestores(ctx context.Context, c fleet.Cluster, since time.Time) error {
 	certificates, err := s.Store.Certificates(ctx, c.Spec.Name)
-	if loss.Disputed || len(loss.Voters) == 0 || !slices.ContainsFunc(certificates, func(c fleet.Certificate) bool {
-		return c.Case.Opened == loss.Opened && c.Override != nil && c.Override.Restore
-	}) {
-		return err
+	for _, loss := range c.Losses {
+		if loss.Disputed || len(loss.Voters) == 0 || !slices.ContainsFunc(certificates, func(c fleet.Certificate) bool {
+			return c.Case.Opened == loss.Opened && c.Override != nil && c.Override.Restore && c.At.After(since)
+		}) {
+			continue
+		}
+		done, failed := s.Backups.HasGivenUp(ctx, storeOf(c), loss.Opened)
+		if !done && failed == nil {
+			_, failed = s.storeLoss(ctx, api.History{Record: c, Certificates: certificates}, loss)
+		}
+		err = errors.Join(err, failed)
 	}
-	if done, err := s.Backups.HasGivenUp(ctx, storeOf(c), loss.Opened); done || err != nil {
-		return err
-	}
-	_, err = s.storeGivenUp(ctx, message.ClusterRef{Cluster: c.Spec.Name, UID: c.UID})
 	return err
 }
 
@@ -37,7 +40,12 @@ func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none
 	} else if record.UID != ref.UID || len(record.Losses) == 0 {
 		return none, fleet.Refuse(fleet.NotFound, "no override has given up on a volume of %s", ref.Cluster)
 	}
-	loss := record.Losses[len(record.Losses)-1]
+	return s.storeLoss(ctx, history, record.Losses[len(record.Losses)-1])
+}
+
+func (s *Server) storeLoss(ctx context.Context, history api.History, loss fleet.Loss) (none rpc.None, _ error) {
+	record := history.Record
+	ref := message.ClusterRef{Cluster: record.Spec.Name, UID: record.UID}
 	kept, err := s.examineKept(ctx, ref.Cluster, func(v fleet.VolumeID) bool { return slices.Contains(loss.Voters, v) })
 	if err != nil {
 		return none, err
@@ -68,7 +76,7 @@ func (s *Server) storeGivenUp(ctx context.Context, ref message.ClusterRef) (none
 	}
 	req := api.StoreSealedRequest{Identity: freshest.request.Identity, At: history.Certificates[decided].At}
 	for _, era := range stored.Eras {
-		if era.To.Revision < record.History {
+		if era.To.Revision < history.Certificates[decided].Origin.MinRevision {
 			req.Stored = max(req.Stored, era.To.Revision)
 		}
 	}

@@ -33,7 +33,7 @@ func (o *Operator) finishRestores(ctx context.Context, people *admin.Server) {
 				continue
 			}
 			limited, cancel := context.WithTimeout(ctx, longTimeout)
-			err := people.FinishRestore(limited, r.Cluster)
+			err := people.FinishRestores(limited, r.Cluster, time.Now().Add(-undoFor))
 			cancel()
 			if due[key] = undoFor; err != nil && ctx.Err() == nil {
 				due[key] = 2 * age

@@ -41,6 +41,7 @@ type Bed struct {
 	Address   string
 	Authority *pki.Authority
 	Store     *ledger.Store
+	Server    *admin.Server
 
 	Backups *backup.Store
 	// Mux takes more calls for Address to serve.
@@ -82,7 +83,7 @@ func Start(t testing.TB, changes ...func(*api.Setup)) *Bed {
 	require.NoError(t, deps.Backups.Mark(t.Context()))
 	b.Backups, b.Mux = deps.Backups, mux
 	deps.BackUp, deps.Callers = b.world.backUp, new(admin.Callers)
-	admin.Mount(mux, deps)
+	b.Server = admin.Mount(mux, deps)
 	metrics := admin.Metrics(deps)
 	mux.Handle("/metrics", metrics)
 	mux.Handle("/debug/", metrics)

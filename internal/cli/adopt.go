@@ -255,6 +255,9 @@ func adoptCutoverCommand(g *globals) *cobra.Command {
 		},
 		tell: func(w io.Writer, a api.Adoption) {
 			fmt.Fprintf(w, "%s takes writes: %s.\nStop any old member that still runs, and never force a new cluster from them.\n", a.Name, describeCutover(a))
+			if a.Stranded {
+				fmt.Fprintln(w, "Some old members have not been seen to stop. The operators go on trying for a day.")
+			}
 		},
 	}
 	return o.command(g, &cobra.Command{

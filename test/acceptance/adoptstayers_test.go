@@ -2,7 +2,6 @@ package acceptance
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -11,8 +10,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
-
-	"requorum/internal/lab/known"
 )
 
 // revisionAt is that of a read which needs no quorum.
@@ -52,11 +49,8 @@ func TestAfterACutoverTheOldMembersAnswerNobody(t *testing.T) {
 		require.NoError(t, err)
 		require.NotEqual(t, before.Header.ClusterId, after.Header.ClusterId)
 	})
-	var result error
-	if revision, err := revisionAt(t, old.root); err == nil && revision < after.Header.Revision {
-		result = errors.New("an old member gave a stale read before it stopped")
-	}
-	known.Bug{Name: "old-members-answered-after-a-cutover", Symptom: "before it stopped"}.Sometimes(t, result)
+	_, err = revisionAt(t, old.root)
+	require.Error(t, err, "an old member gave a stale read")
 
 	u.run("adopt", "cutover", "shop")
 	_, err = watches.Recv()
@@ -64,7 +58,10 @@ func TestAfterACutoverTheOldMembersAnswerNobody(t *testing.T) {
 	require.NoError(t, ctx.Err(), "a watch at the old address stays silent")
 	for i, url := range old.urls {
 		stayer := u.dial([]string{url}, nil, "")
+		process := old.members[i].Process
+		overdue := time.AfterFunc(patience, func() { _ = process.Kill() }) // which fails the wait
 		require.NoError(t, old.members[i].Wait(), "it stops by itself")
+		overdue.Stop()
 		old.start(i)
 		_, err := revisionAt(t, stayer)
 		require.Error(t, err, "it serves again after a restart")

@@ -47,6 +47,7 @@ type attempt struct {
 	copy    copyOf
 	// comparing is set from a comparison of the keys on.
 	comparing *comparison
+	dismissal dismissal
 	// paused is when clients' calls were first held for the fence that stands.
 	paused time.Time
 	// heldUp is the time that has gone on waits and failures since the last step forward.
@@ -121,6 +122,7 @@ func (t *attempt) run(ctx context.Context) error {
 		beside.Wait()
 		t.comparing.stop()
 		t.old.close()
+		t.dismissal.close()
 		_ = os.RemoveAll(t.dir) // or at the operator's next start
 	}()
 	beside.Go(func() {
@@ -417,24 +419,39 @@ func (t *attempt) open(ctx context.Context) error {
 	if err := t.syncIfLacking(ctx); err != nil {
 		return err
 	}
-	c := t.cluster(t.name)
-	if t.claimed.Has(c) {
+	was, c := t.record(), t.cluster(t.name)
+	if t.claimed.Has(c) && (was.Stage == adoption.Opening || was.MayBeShut(c)) {
 		if err := t.removeNote(ctx); err != nil {
 			return err
 		}
+		t.dismissOnce(ctx) // if the copy had opened already
 	}
 	var pause time.Duration
 	if !t.paused.IsZero() {
 		pause = time.Since(t.paused)
 	}
-	slog.Info("adopted", "cluster", t.name, "revision", t.record().Revision, "pause", pause)
-	if t.seats != nil && t.claimed.Has(c) {
-		t.seats.dismissMembers(ctx)
+	if was.Stage == adoption.Opening {
+		slog.Info("adopted", "cluster", t.name, "revision", was.Revision, "pause", pause)
+	} else if t.claimed.Has(c) && was.Stranded {
+		t.dismissAgain(ctx, was)
 	}
-	return t.note(ctx, func(r *adoption.Record) {
+	left := t.dismissal.left
+	goesOn := len(left) > 0 && t.claimed.Has(c) && !t.dismissal.overdue()
+	if goesOn && was.Stage == adoption.Adopted && !was.MayBeShut(c) && slices.Equal(left, was.OldPeers) {
+		return nil
+	}
+	err := t.note(ctx, func(r *adoption.Record) {
 		r.Pause = cmp.Or(r.Pause, pause)
-		r.Finish(c.History)
+		if r.OldPeers, r.Stranded = left, goesOn; goesOn {
+			r.Stage, r.History = adoption.Adopted, c.History
+		} else {
+			r.Finish(c.History)
+		}
 	})
+	if err == nil && goesOn && was.Stage == adoption.Opening {
+		return errAfresh // which gives up its turn and its seats
+	}
+	return err
 }
 
 // removeNote names a link that it learnt before its last write to the ledger, and so before any rebuild of that.
@@ -453,6 +470,7 @@ func (t *attempt) removeNote(ctx context.Context) error {
 	if err := t.Store.AwaitHeld(ctx, t.cached(t.name).At); err != nil {
 		return err
 	}
+	t.dismissOnce(ctx)
 	state, err = t.sendMark(ctx, state.Copy.Link, adoption.Mark{Opens: true})
 	if err == nil && state.Copy != nil {
 		return errWaiting

@@ -1,80 +1,173 @@
 package adopter
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"io"
+	"log"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
-	"path"
+	"os"
+	"slices"
 	"strconv"
-	"strings"
 	"sync"
+	"syscall"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/fleet"
 	"requorum/internal/node/pace"
 )
 
-// With no quorum, an old member still answers serializable reads, and keeps its watches open. So once the copy has opened,
-// the seats tell each that it has been removed, as any peer of a removed member does. etcd then stops, and keeps its data.
-// If it is started again it serves no client, since that needs a quorum first.
+// With no quorum, an old member still answers serializable reads, and keeps its watches open. So before the copy opens, each
+// is told that it has been removed, as by any peer of a removed member. etcd then stops, and keeps its data. If it is
+// started again it serves no client, since that needs a quorum first.
+//
+// A member takes that word only as the answer to a message of its own. So it is asked for a vote that it must refuse, by a
+// stranger who gives an address for the reply. That needs no seat, and any operator can do it at any later time.
 
-// partWithin is for the watches that the new members relay, which ask the old cluster for their progress as they end.
-const partWithin = time.Second
+const (
+	// dismissWithin is how long the opening waits for an old member. Every one has just answered at the fence.
+	dismissWithin = 10 * time.Second
+	// dismissFor is how long one attempt goes on trying afterwards.
+	dismissFor = 24 * time.Hour
+)
 
-// dismissWithin is ample, since every old member answered at the fence, and each dials ten times a second.
-const dismissWithin = 20 * time.Second
-
-// dismissal has the old members that are to stop, by their IDs in hexadecimal, and whether each has been told.
+// dismissal is an attempt's way to stop the old members. Its port opens at the first use.
 type dismissal struct {
-	mu      sync.Mutex
-	cluster string
-	told    map[string]bool
+	*peerPorts
+	began  time.Time
+	server *http.Server
+	// An old member keeps the first URL that it is given for an ID.
+	id  uint64
+	url string
+	// asked has each peer URL's member, and told has those members, in hexadecimal.
+	asked, told sync.Map
+	// left are the peer URLs of those that may still run.
+	left []string
 }
 
-// concerns reports whether a request is such a member's for a stream, and takes it to be told.
-func (d *dismissal) concerns(r *http.Request) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	from := path.Base(r.URL.Path)
-	if _, listed := d.told[from]; !listed || !strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) || r.Header.Get("X-Etcd-Cluster-ID") != d.cluster {
-		return false
+func hexadecimal(id uint64) string { return strconv.FormatUint(id, 16) }
+
+func (d *dismissal) open(r adoption.Record) (err error) {
+	if d.server != nil {
+		return nil
+	} else if d.peerPorts, err = newPeerPorts(r); err != nil {
+		return err
 	}
-	d.told[from] = true
-	return true
-}
-
-func (d *dismissal) untold() (members []string) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for id, told := range d.told {
-		if !told {
-			members = append(members, id)
+	l, url, err := d.listen()
+	if err != nil {
+		return err
+	}
+	d.id, d.url = rand.Uint64(), url
+	d.server = &http.Server{ReadHeaderTimeout: callTimeout, ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("X-Etcd-Cluster-ID") != hexadecimal(d.oldID) || r.URL.Path != rafthttp.RaftPrefix { // the port may once have been another's
+			http.NotFound(w, r)
+			return
 		}
-	}
-	return members
+		d.told.Store(r.Header.Get("X-Server-From"), true)
+		w.WriteHeader(http.StatusForbidden)
+	})}
+	go func() { _ = d.server.Serve(l) }() // until it is closed
+	return nil
 }
 
-// dismissMembers gives up the seats. It must not be called while the old cluster may yet have to go on.
-func (s *seats) dismissMembers(ctx context.Context) {
-	pace.Sleep(ctx, partWithin)
-	told := map[string]bool{}
-	for _, one := range s.taken {
-		for id := range one.peers {
-			told[strconv.FormatUint(uint64(id), 16)] = false
-		}
-		s.leave(one) // so that they dial it again
+func (d *dismissal) close() {
+	if d.server != nil {
+		_ = d.server.Close() // a member that has not stopped is told again
+		d.client.CloseIdleConnections()
 	}
-	s.dismissal.mu.Lock()
-	s.dismissal.cluster, s.dismissal.told = strconv.FormatUint(s.oldID, 16), told
-	s.dismissal.mu.Unlock()
+}
 
+// stopAll must not be called while the old cluster may yet have to go on.
+func (d *dismissal) stopAll(ctx context.Context, r adoption.Record) {
+	if d.left = r.OldPeers; d.began.IsZero() {
+		d.began = time.Now()
+	}
+	if len(d.left) == 0 || d.open(r) != nil {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, dismissWithin)
 	defer cancel()
-	if pace.Poll(ctx, func() (bool, error) { return len(s.dismissal.untold()) == 0, nil }) != nil {
-		slog.Warn("some old members did not hear of the cutover, and must be stopped by hand", "members", s.dismissal.untold())
+	var stopping sync.WaitGroup
+	left := slices.Clone(d.left)
+	for i, peer := range d.left {
+		stopping.Go(func() {
+			if pace.Poll(ctx, func() (bool, error) { return d.stop(ctx, r, peer) }) == nil {
+				left[i] = ""
+			}
+		})
 	}
-	for _, p := range s.ports {
-		_ = p.server.Shutdown(ctx) // which waits for the answers to leave
+	stopping.Wait()
+	d.left = slices.DeleteFunc(left, func(peer string) bool { return peer == "" })
+}
+
+// stop reports whether nothing is left to do at a peer URL. A port that is closed is not waited for, but may be a firewall's.
+func (d *dismissal) stop(ctx context.Context, r adoption.Record, peer string) (done bool, _ error) {
+	listed, err := d.view(ctx, peer)
+	if err != nil {
+		member, _ := d.asked.Load(peer)
+		if _, told := d.told.Load(member); told {
+			return ctx.Err() == nil && !os.IsTimeout(err), nil
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			return false, err
+		}
+		return false, nil
+	}
+	old := r.Split(listed)
+	i := slices.IndexFunc(old.Real, func(m adoption.Member) bool { return slices.Contains(m.Peers, peer) })
+	if i < 0 || 2*widthOf(r, old) < len(old.Voters())+old.Votes() { // a cluster that was set up alike has the same ID, but not the seats
+		return true, nil
+	}
+	d.asked.Store(peer, hexadecimal(uint64(old.Real[i].ID)))
+	_ = d.askForVote(ctx, peer, old.Real[i].ID) // or at the next try
+	return false, nil
+}
+
+// askForVote changes nothing in the member, since the term is before any of its own.
+func (d *dismissal) askForVote(ctx context.Context, peer string, member fleet.MemberID) error {
+	body, err := proto.Marshal(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), From: &d.id, To: new(uint64(member)), Term: new(uint64(1))})
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, peer+rafthttp.RaftPrefix, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("X-Etcd-Cluster-ID", hexadecimal(d.oldID))
+	request.Header.Set("X-Server-From", hexadecimal(d.id))
+	request.Header.Set("X-Server-Version", version.Version)
+	request.Header.Set("X-PeerURLs", d.url)
+	response, err := d.client.Do(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+// dismissOnce stops the old members for a cutover, once the new ones have done with them.
+func (t *attempt) dismissOnce(ctx context.Context) {
+	if r := t.record(); r.Stage == adoption.Opening && r.HeldBy(t.claimed) && t.dismissal.began.IsZero() {
+		t.part(ctx, partWithin+dismissWithin+feedTimeout)
+		t.dismissal.stopAll(ctx, r)
 	}
 }
+
+// dismissAgain is for those that have missed the cutover.
+func (t *attempt) dismissAgain(ctx context.Context, r adoption.Record) {
+	if !t.dismissal.began.IsZero() {
+		pace.Sleep(ctx, pointEvery)
+	}
+	if t.dismissal.stopAll(ctx, r); len(t.dismissal.left) > 0 && t.dismissal.overdue() {
+		slog.Warn("some old members have not been seen to stop, and must be stopped by hand", "cluster", t.name, "peers", t.dismissal.left)
+	}
+}
+
+func (d *dismissal) overdue() bool { return time.Since(d.began) > dismissFor }

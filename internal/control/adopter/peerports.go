@@ -15,7 +15,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"strconv"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -122,7 +121,7 @@ func (p *peerPorts) view(ctx context.Context, peer string) (listed []adoption.Me
 		return nil, err
 	}
 	defer response.Body.Close()
-	if id := response.Header.Get("X-Etcd-Cluster-ID"); id != strconv.FormatUint(p.oldID, 16) {
+	if id := response.Header.Get("X-Etcd-Cluster-ID"); id != hexadecimal(p.oldID) {
 		return nil, fmt.Errorf("%s is no peer port of the cluster %x", peer, p.oldID)
 	}
 	var members []membership.Member

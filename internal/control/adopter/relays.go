@@ -65,3 +65,20 @@ func (t *attempt) point(ctx context.Context, hold time.Duration) error {
 	t.copy.inUse.Store(t.copy.use.Hear(round, time.Now()))
 	return err
 }
+
+// partWithin is for the watches that the new members relay, which ask the old cluster for their progress as they end.
+const partWithin = time.Second
+
+// part has the new members end what they are passing on, and keep new calls waiting for so long.
+func (t *attempt) part(ctx context.Context, hold time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, partWithin)
+	defer cancel()
+	c := t.cluster(t.name)
+	var calls sync.WaitGroup
+	for _, m := range c.Members {
+		calls.Go(func() { // the clients of one that does not hear lose their streams when the old members stop
+			_, _ = api.PartRelay.Call(ctx, t.Members, m.Address.Control, api.PartRequest{Identity: c.Identity(m), Hold: hold})
+		})
+	}
+	calls.Wait()
+}

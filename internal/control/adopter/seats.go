@@ -38,9 +38,8 @@ type seats struct {
 	version string
 	files   transport.TLSInfo
 	// ports are by URL. A seat of an earlier attempt has none, and does without: etcd's transport works with either side dialling.
-	ports     map[string]*port
-	taken     map[fleet.MemberID]*seat
-	dismissal dismissal
+	ports map[string]*port
+	taken map[fleet.MemberID]*seat
 }
 
 type port struct {
@@ -90,11 +89,6 @@ func (s *seats) openPort() (string, error) {
 		_ = json.NewEncoder(w).Encode(version.Versions{Server: s.version, Cluster: version.Cluster(s.version) + ".0"}) // it asks again
 	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if s.dismissal.concerns(r) {
-			w.Header().Set("X-Server-Version", version.Version) // or the caller reads no further
-			w.WriteHeader(http.StatusGone)
-			return
-		}
 		if seat := p.seat.Load(); seat == nil {
 			http.NotFound(w, r)
 		} else if r.URL.Path == rafthttp.RaftSnapshotPrefix {

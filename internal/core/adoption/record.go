@@ -90,6 +90,7 @@ type Record struct {
 	// Voting is set before one is given a vote, and until all have been seen to be gone.
 	Voting bool `json:"voting,omitzero"`
 	// Stranded is set if an abort could not reach the old cluster, which may still list a learner.
+	// After a cutover it is set while an operator tries to stop old members, and OldPeers has only those.
 	Stranded bool `json:"stranded,omitzero"`
 	// Made is set once the copy has a record of its own.
 	Made bool `json:"made,omitzero"`

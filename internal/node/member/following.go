@@ -24,6 +24,7 @@ import (
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/oldetcd"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 // While a cluster is the copy of one that is being adopted, it changes only by the requests that it is fed, and its members
@@ -79,6 +80,7 @@ func (l *tenantLessor) vetFed(r *pb.InternalRaftRequest) error {
 func (m *member) followingCalls(mux *http.ServeMux) {
 	api.FeedCopy.Handle(mux, m.feedCopy)
 	api.RelayTo.Handle(mux, m.relayTo)
+	api.PartRelay.Handle(mux, m.partRelay)
 	api.AskCopy.Handle(mux, m.askCopy)
 }
 
@@ -171,6 +173,17 @@ func (m *member) relayTo(_ context.Context, req api.RelayRequest) (reply api.Rel
 		}
 	}
 	return reply, nil
+}
+
+func (m *member) partRelay(ctx context.Context, req api.PartRequest) (none rpc.None, _ error) {
+	if err := m.expectBooted(req.Identity); err != nil {
+		return none, err
+	}
+	err := m.node.Barrier(ctx) // so that it knows of the last compaction, which its watches must be moved past
+	if relay := m.lessor.relay.Load(); relay != nil {
+		relay.Part(ctx, req.Hold)
+	}
+	return none, err
 }
 
 // awaitsOldCluster reports whether the member has yet to be told where to pass its calls.

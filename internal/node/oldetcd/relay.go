@@ -55,6 +55,9 @@ type Relay struct {
 	held   time.Time
 	used   time.Time
 	active map[kind]int
+	// passing ends when the calls that have entered must.
+	passing context.Context
+	part    context.CancelFunc
 }
 
 type kind bool
@@ -66,6 +69,7 @@ func NewRelay() *Relay {
 	r := &Relay{changed: notify.NewNotifier(), active: map[kind]int{}}
 	r.logins.keys, r.logins.awaited = map[string]adoption.Keys{}, map[string]bool{}
 	r.shut, r.open = context.WithCancel(context.Background())
+	r.passing, r.part = context.WithCancel(r.shut)
 	return r
 }
 
@@ -98,8 +102,7 @@ func (r *Relay) Point(s adoption.Source, id uint64, trueProgress bool) (inUse bo
 func (r *Relay) Hold(d time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.held = time.Now().Add(d)
-	time.AfterFunc(d, r.changed.Notify)
+	r.hold(d)
 	for end := time.Now().Add(min(d, drainWait)); r.active[single] > 0 && time.Now().Before(end); {
 		r.mu.Unlock()
 		time.Sleep(time.Millisecond)
@@ -107,27 +110,48 @@ func (r *Relay) Hold(d time.Duration) {
 	}
 }
 
+// hold needs mu.
+func (r *Relay) hold(d time.Duration) {
+	r.held = time.Now().Add(d)
+	time.AfterFunc(d, r.changed.Notify)
+}
+
+// Part keeps new calls waiting for so long, and returns when it has ended all others.
+func (r *Relay) Part(ctx context.Context, d time.Duration) {
+	r.mu.Lock()
+	r.hold(d)
+	r.part()
+	r.passing, r.part = context.WithCancel(r.shut)
+	r.mu.Unlock()
+	_ = pace.Poll(ctx, func() (bool, error) { // the caller knows when it has stopped waiting
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.active[single]+r.active[stream] == 0, nil
+	})
+}
+
 // enter returns once a call may be passed on. It counts as in flight until leave is called.
-func (r *Relay) enter(ctx context.Context, k kind, user string) (*target, error) {
+func (r *Relay) enter(ctx context.Context, k kind, user string) (_ *target, passing context.Context, _ error) {
 	for {
 		changed := r.changed.Receive()
 		if r.shut.Err() != nil {
-			return nil, ErrOpened
+			return nil, nil, ErrOpened
 		}
 		r.mu.Lock()
 		to, free := r.to, r.to != nil && !time.Now().Before(r.held) && r.logins.settled(user)
 		if free {
 			r.active[k]++
+			passing = r.passing
 		}
 		r.mu.Unlock()
 		if free {
-			return to, nil
+			return to, passing, nil
 		}
 		select {
 		case <-changed:
 		case <-r.shut.Done():
 		case <-ctx.Done():
-			return nil, status.FromContextError(ctx.Err()).Err()
+			return nil, nil, status.FromContextError(ctx.Err()).Err()
 		}
 	}
 }
@@ -139,7 +163,7 @@ func (r *Relay) leave(k kind) {
 	r.used = time.Now()
 }
 
-// pass runs a call on the old cluster, as the user that the client would be here. The opening ends it, after lastWords.
+// pass runs a call on the old cluster, as the user that the client would be here. The cutover ends it, after lastWords.
 func (r *Relay) pass(ctx context.Context, k kind, lastWords func(), call func(context.Context, *target, *grpc.ClientConn) error) error {
 	fields, user := metadata.MD{}, certifiedUser(ctx)
 	for _, name := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
@@ -149,14 +173,14 @@ func (r *Relay) pass(ctx context.Context, k kind, lastWords func(), call func(co
 	}
 	// With that, an old member ends a stream when it loses its leader, and would otherwise fall silent.
 	fields.Set(rpctypes.MetadataRequireLeaderKey, metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey)...)
-	to, err := r.enter(ctx, k, user)
+	to, passing, err := r.enter(ctx, k, user)
 	if err != nil {
 		return err
 	}
 	defer r.leave(k)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(r.shut, func() {
+	defer context.AfterFunc(passing, func() {
 		lastWords()
 		cancel()
 	})()
@@ -171,7 +195,7 @@ func (r *Relay) pass(ctx context.Context, k kind, lastWords func(), call func(co
 		err = call(metadata.NewOutgoingContext(ctx, fields), to, client.ActiveConnection())
 	}
 	switch {
-	case err != nil && r.shut.Err() != nil:
+	case err != nil && passing.Err() != nil:
 		return errCutOver
 	case user != as && errors.Is(rpctypes.Error(err), rpctypes.ErrUserEmpty):
 		return errNoUser
@@ -185,7 +209,7 @@ func (r *Relay) pass(ctx context.Context, k kind, lastWords func(), call func(co
 // anyReply has only the header that begins each of etcd's replies, and keeps the fields that it does not know.
 type anyReply = pb.CompactionResponse
 
-// Unary passes a single call on. A read that the cutover interrupts gets ErrOpened, and so is answered after all.
+// Unary passes a single call on. A read that the cutover interrupts waits for ErrOpened, and so is answered after all.
 func (r *Relay) Unary(ctx context.Context, method string, req any, changes bool) (any, error) {
 	makeLinearizable(req)
 	var reply any = new(anyReply)
@@ -194,7 +218,7 @@ func (r *Relay) Unary(ctx context.Context, method string, req any, changes bool)
 		req, reply = throughTheLog(txn.Compare), result // etcd takes one with no operation for serializable
 		defer func() { result.Responses = nil }()
 	}
-	err := r.pass(ctx, single, func() {}, func(ctx context.Context, _ *target, conn *grpc.ClientConn) (err error) {
+	call := func(ctx context.Context, _ *target, conn *grpc.ClientConn) (err error) {
 		if current := fromMemory(req); current != nil {
 			reply = current
 			return callCurrent(ctx, conn, method, req, current)
@@ -214,11 +238,12 @@ func (r *Relay) Unary(ctx context.Context, method string, req any, changes bool)
 				return err
 			}
 		}
-	})
-	if errors.Is(err, errCutOver) && !changes {
-		return nil, ErrOpened
 	}
-	return reply, err
+	for {
+		if err := r.pass(ctx, single, func() {}, call); changes || !errors.Is(err, errCutOver) {
+			return reply, err
+		}
+	}
 }
 
 // makeLinearizable keeps a fenced member from answering a read.

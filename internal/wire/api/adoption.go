@@ -24,6 +24,8 @@ var (
 	FeedCopy = rpc.New[FeedCopyRequest, CopyState]("member/feed-copy", pki.Operator)
 	// RelayTo tells a member of such a copy where to pass its clients' calls.
 	RelayTo = rpc.New[RelayRequest, RelayReply]("member/relay-to", pki.Operator)
+	// PartRelay has one end what it is passing on, since the old cluster is about to be stopped.
+	PartRelay = rpc.New[PartRequest, rpc.None]("member/part-relay", pki.Operator)
 	// AskCopy asks any member what it knows of its cluster's adoption. That needs no quorum.
 	AskCopy = rpc.New[fleet.Identity, CopyWord]("member/ask-copy", pki.Operator)
 )
@@ -96,6 +98,12 @@ type RelayRequest struct {
 	// HasLogins is set if the operator may have the old cluster's keys for a user. Logins has those that were wanted, or zero ones.
 	HasLogins bool                     `json:"hasLogins,omitzero"`
 	Logins    map[string]adoption.Keys `json:"logins,omitzero"`
+}
+
+// PartRequest keeps new calls waiting for Hold, or until the copy opens.
+type PartRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	Hold     time.Duration  `json:"hold"`
 }
 
 // RelayReply says whether the member has lately passed on a call, and which users it wants keys for.

@@ -1,0 +1,115 @@
+package adopter
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.uber.org/zap"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/lab/known"
+	"requorum/internal/wire/api"
+)
+
+// lone is an old cluster of one stock member, whose peer port can be cut off.
+type lone struct {
+	*embed.Etcd
+	cutOff atomic.Bool
+	record adoption.Record
+}
+
+func startLone(t *testing.T) *lone {
+	l, front := new(lone), httptest.NewUnstartedServer(nil)
+	peer := url.URL{Scheme: "http", Host: front.Listener.Addr().String()}
+	config, anyPort := embed.NewConfig(), []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	config.Dir, config.ListenClientUrls, config.ListenPeerUrls, config.AdvertisePeerUrls = t.TempDir(), anyPort, anyPort, []url.URL{peer}
+	config.InitialCluster, config.EnableGRPCGateway, config.BcryptCost = config.InitialClusterFromName(config.Name), false, 4
+	config.UnsafeNoFsync, config.ZapLoggerBuilder = true, embed.NewZapLoggerBuilder(zap.NewNop())
+	var err error
+	l.Etcd, err = embed.StartEtcd(config)
+	require.NoError(t, err)
+	t.Cleanup(l.Close)
+	<-l.Server.ReadyNotify()
+	pass := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: l.Peers[0].Addr().String()})
+	front.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if l.cutOff.Load() || l.stopped() {
+			panic(http.ErrAbortHandler)
+		}
+		pass.ServeHTTP(w, r)
+	})
+	front.Start()
+	t.Cleanup(front.Close)
+	l.record = adoption.Record{
+		Stage: adoption.Opening, Owner: "op0", OldID: uint64(l.Server.Cluster().ID()), OldPeers: []string{peer.String()}, Version: "3.7.0", Made: true,
+		Source: adoption.Source{Endpoints: []string{"http://" + l.Clients[0].Addr().String()}},
+	}
+	return l
+}
+
+// fence gives half of the votes to a seat that is silent.
+func (l *lone) fence(t *testing.T) {
+	silent := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(silent.Close)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		_, err := l.Server.AddMember(t.Context(), membership.Member{ID: 1, RaftAttributes: membership.RaftAttributes{PeerURLs: []string{silent.URL}}})
+		require.Len(c, l.Server.Cluster().Members(), 2, err)
+	}, adoption.Patience, reviewEvery)
+	l.record.Seats = []adoption.Seat{{URL: silent.URL}}
+}
+
+func (l *lone) stopped() bool {
+	select {
+	case <-l.Server.StopNotify():
+		return true
+	default:
+		return false
+	}
+}
+
+func TestAnOldMemberThatMissesTheCutoverIsStoppedOnItsReturn(t *testing.T) {
+	t.Parallel()
+	old := startLone(t)
+	old.fence(t)
+	old.cutOff.Store(true)
+	s := startShop(t, old.record, api.CopyState{Copy: new(adoption.Copy)})
+	first := s.attempt()
+	_ = first.open(t.Context()) // the record shows how it went
+	first.dismissal.close()
+	require.Equal(t, adoption.Adopted, s.cached("shop").Stage)
+	var result error
+	if _, err := old.Server.Range(t.Context(), &pb.RangeRequest{Key: []byte("k"), Serializable: true}); err == nil {
+		result = errors.New("an old member that is cut off still answers")
+	}
+	known.Bug{Name: "old-members-answered-after-a-cutover", Symptom: "still answers"}.Always(t, result)
+
+	old.cutOff.Store(false)
+	next := s.attempt() // of another operator, which has only the record
+	defer next.dismissal.close()
+	for !s.cached("shop").Idle(s.cluster("shop")) {
+		require.NoError(t, next.open(t.Context()))
+	}
+	require.True(t, old.stopped())
+	require.False(t, s.cached("shop").Stranded)
+}
+
+// A cluster that was restored at the old addresses may have the old ID.
+func TestAClusterThatTheSeatsDoNotFenceIsNotStopped(t *testing.T) {
+	t.Parallel()
+	old := startLone(t)
+	a := startShop(t, old.record, api.CopyState{Copy: new(adoption.Copy)}).attempt()
+	defer a.dismissal.close()
+	for a.record().Owner != "" {
+		_ = a.open(t.Context()) // it asks again if the member is slow
+	}
+	require.False(t, old.stopped())
+}

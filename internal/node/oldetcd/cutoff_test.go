@@ -57,6 +57,7 @@ type unaware struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedLeaseServer
 	pb.UnimplementedMaintenanceServer
+	pb.UnimplementedWatchServer
 	id     uint64
 	leases atomic.Int32
 }
@@ -78,12 +79,29 @@ func (l *unaware) Snapshot(_ *pb.SnapshotRequest, s pb.Maintenance_SnapshotServe
 	return s.Send(&pb.SnapshotResponse{Blob: make([]byte, l.leases.Load())})
 }
 
+// login stands for a token that another member has just given out.
+func (l *unaware) login() error {
+	if l.leases.Load() == 0 {
+		return rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return nil
+}
+
+func (l *unaware) Put(context.Context, *pb.PutRequest) (*pb.PutResponse, error) {
+	return new(pb.PutResponse), l.login()
+}
+
+func (l *unaware) Watch(s pb.Watch_WatchServer) error {
+	return s.Send(&pb.WatchResponse{Created: true, Canceled: l.login() != nil})
+}
+
 func relayToUnaware(t *testing.T) *Relay {
 	var source adoption.Source
 	for id := range uint64(2) {
 		old, member := grpc.NewServer(), &unaware{id: id}
 		pb.RegisterKVServer(old, member)
 		pb.RegisterLeaseServer(old, member)
+		pb.RegisterWatchServer(old, member)
 		pb.RegisterMaintenanceServer(old, member)
 		source.Endpoints = append(source.Endpoints, "http://"+serve(t, old))
 	}
@@ -115,6 +133,36 @@ func TestASnapshotHasEveryAcknowledgedWrite(t *testing.T) {
 	part, err := parts.Recv()
 	require.NoError(t, err)
 	require.Len(t, part.Blob, 1)
+}
+
+func TestANewTokenIsGoodAtAnOldMemberThatLags(t *testing.T) {
+	token := metadata.Pairs(rpctypes.TokenFieldNameGRPC, "new.7")
+	_, err := relayToUnaware(t).Unary(metadata.NewIncomingContext(peer.NewContext(t.Context(), new(peer.Peer)), token), pb.KV_Put_FullMethodName, new(pb.PutRequest), true)
+	assert.NoError(t, err)
+	watches, err := pb.NewWatchClient(streamsOf(t, relayToUnaware(t))).Watch(metadata.NewOutgoingContext(t.Context(), token))
+	require.NoError(t, err)
+	created, err := watches.Recv()
+	require.NoError(t, err)
+	require.False(t, created.Canceled)
+}
+
+type leaderless struct{ pb.UnimplementedKVServer }
+
+func (leaderless) Txn(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return nil, rpctypes.ErrGRPCNoLeader
+}
+
+func TestAnOldMemberWithNoLeaderFailsNoSnapshot(t *testing.T) {
+	r, old := relayToUnaware(t), grpc.NewServer()
+	pb.RegisterKVServer(old, leaderless{})
+	source, _, _ := r.Source()
+	r.Point(adoption.Source{Endpoints: append([]string{"http://" + serve(t, old)}, source.Endpoints...)}, 0, true)
+	maintenance := pb.NewMaintenanceClient(streamsOf(t, r))
+	for range 10 {
+		parts, err := maintenance.Snapshot(t.Context(), new(pb.SnapshotRequest))
+		require.NoError(t, err)
+		succeeds(t)(parts.Recv())
+	}
 }
 
 type idleClient struct {

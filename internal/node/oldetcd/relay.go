@@ -166,7 +166,7 @@ func (r *Relay) leave(k kind) {
 // pass runs a call on the old cluster, as the user that the client would be here. The cutover ends it, after lastWords.
 func (r *Relay) pass(ctx context.Context, k kind, lastWords func(), call func(context.Context, *target, *grpc.ClientConn) error) error {
 	fields, user := metadata.MD{}, certifiedUser(ctx)
-	for _, name := range []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger} {
+	for _, name := range tokenFields {
 		if token := metadata.ValueFromIncomingContext(ctx, name); len(token) > 0 {
 			fields[name], user = token, nobody
 		}
@@ -233,7 +233,7 @@ func (r *Relay) Unary(ctx context.Context, method string, req any, changes bool)
 		}
 		for {
 			// etcd's client ends its watches for good if a login fails as it resumes them.
-			err := conn.Invoke(ctx, method, req, reply, unbounded...)
+			err := invoke(ctx, conn, method, req, reply)
 			if method != pb.Auth_Authenticate_FullMethodName || status.Code(err) != codes.Unavailable || !pace.Sleep(ctx, againAfter) {
 				return err
 			}

@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 )
 
@@ -235,4 +237,56 @@ func TestAbortAndAFileOfAdoptions(t *testing.T) {
 	u.run("adopt", "export", "shop", saved, "--for", "3.7")
 	piped := must(t, exec.Command("sh", "-c", `cat "$1" | "$0" import piped /dev/stdin --wait 0 --dir "$2"`, u.binary, saved, u.dir))
 	require.Contains(t, piped, "Imported piped at revision")
+}
+
+func TestACutoverIsPutOffIfRootsPasswordChanges(t *testing.T) {
+	t.Parallel()
+	u := up(t, emptyFleet)
+	old := u.startOld(ownEtcd(t), 3, false)
+	old.enableAuth()
+	old.root = u.dial(old.urls[1:], nil, "root")
+	u.run(u.adoptStart(old, "--user", "root", "--password-file", u.file("root"))...)
+	u.run("adopt", "cutover", "shop", "--wait", "0")
+	// Every change of the users spoils the fence, so the cutover can't finish first.
+	changing, stop := context.WithCancel(t.Context())
+	defer stop()
+	go func() {
+		for changing.Err() == nil {
+			_, _ = old.root.RoleAdd(changing, "app") // it exists
+		}
+	}()
+	old.awaitVotes(1)
+	_, err := old.root.UserChangePassword(t.Context(), "root", "another")
+	require.NoError(t, err)
+	stop()
+	u.requireExit(3, "repeat `requorum adopt start`", "adopt", "cutover", "shop")
+	u.eventually(func(t *assert.CollectT) {
+		u.mustRun(t, u.adoptStart(old, "--user", "root", "--password-file", u.file("another"))...)
+		u.mustRun(t, "adopt", "cutover", "shop")
+	})
+	_, err = u.dialShop("").Authenticate(t.Context(), "root", "another")
+	require.NoError(t, err)
+}
+
+func TestACopysArchiveHasWhatItsAddressAcknowledged(t *testing.T) {
+	t.Parallel()
+	u := up(t, emptyFleet)
+	u.run(u.adoptStart(u.startOld(ownEtcd(t), 1, false))...)
+	shop := u.dialShop("")
+	put := func() (revision int64) {
+		u.eventually(func(t *assert.CollectT) {
+			reply, err := shop.Put(u.t.Context(), "k", "")
+			require.NoError(t, err)
+			revision = reply.Header.Revision
+		})
+		return revision
+	}
+	put()
+	u.eventually(func(t *assert.CollectT) { u.mustRun(t, "backup", "shop") })
+	u.run("adopt", "abort", "shop") // after which the copy is fed nothing
+	var result error
+	if out, err := u.try("restore", "shop", "--to-revision", fmt.Sprint(put()), "--as", "again"); err != nil {
+		result = errors.New(out)
+	}
+	known.Bug{Name: "a-copys-routine-backups-lag", Symptom: "can't restore that moment"}.Always(t, result)
 }

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/api"
 )
@@ -125,6 +127,11 @@ func TestACopyWhoseAdoptionWasLostIsListedAsBlocked(t *testing.T) {
 		require.Contains(t, out, "adopt start")
 	})
 	awaitState(message.Blocked)
+	var result error
+	if out, err := u.try("adopt", "status", "shop"); err != nil {
+		result = errors.New(out)
+	}
+	known.Bug{Name: "a-lost-adoption-with-peer-keys-does-not-resume", Symptom: "is being adopted"}.Always(t, result)
 	u.eventually(func(t *assert.CollectT) { u.mustRun(t, u.adoptStart(old)...) })
 	awaitState(message.Healthy)
 }

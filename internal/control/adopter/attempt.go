@@ -95,11 +95,14 @@ func (t *attempt) progress() (p api.Adopting) {
 // run returns when no work is left, or another attempt must do it.
 func (t *attempt) run(ctx context.Context) error {
 	seen := t.record()
+	source, recalled := t.recallSource(ctx, seen)
 	claimed, err := t.update(ctx, t.name, fleet.Event{}, func(r *adoption.Record) error {
 		if !r.HeldBy(seen) {
 			return errSuperseded
 		}
-		r.Claim(t.Self)
+		if r.Claim(t.Self); recalled && r.Source.Bare() {
+			r.Source = source
+		}
 		return nil
 	})
 	if err != nil {
@@ -207,6 +210,15 @@ func (t *attempt) pass(ctx context.Context) error {
 }
 
 func (t *attempt) resort(ctx context.Context, r adoption.Record, action adoption.Action, failure error) error {
+	// No other operator has a better login, and each change of hands would stop the old cluster.
+	if action == adoption.AwaitOld && isDenial(failure) && (r.Cutover || r.Voting) {
+		if !r.Cutover {
+			return nil
+		}
+		return t.note(ctx, func(r *adoption.Record) {
+			r.PutOff(fleet.Refuse(fleet.Denied, "the old cluster refuses the fleet's login, so repeat `requorum adopt start` with one that it takes: %v", failure))
+		})
+	}
 	cause := fleet.Refuse(fleet.Slow, "it was held up for %s while %s: %v", adoption.Patience, action, failure)
 	switch adoption.HeldUp(r, action, t.heldUp) {
 	case adoption.PassOn:

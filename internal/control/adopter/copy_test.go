@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,7 +31,8 @@ import (
 // shop is an adopter with a real ledger, and a stand-in for the members of one copy.
 type shop struct {
 	*Adopter
-	bed *admintest.Bed
+	bed  *admintest.Bed
+	word *atomic.Pointer[api.CopyWord]
 }
 
 func listen(t *testing.T) net.Listener {
@@ -55,8 +57,9 @@ func startShop(t *testing.T, r adoption.Record, state api.CopyState) shop {
 		}
 		return state, nil
 	})
-	word := api.CopyWord{Follows: state.Copy != nil, Opened: state.Copy == nil}
-	api.AskCopy.Handle(mux, func(context.Context, fleet.Identity) (api.CopyWord, error) { return word, nil })
+	word := new(atomic.Pointer[api.CopyWord])
+	word.Store(&api.CopyWord{Follows: state.Copy != nil, Opened: state.Copy == nil})
+	api.AskCopy.Handle(mux, func(context.Context, fleet.Identity) (api.CopyWord, error) { return *word.Load(), nil })
 	look := admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
 	creds := bed.Credentials(pki.Member, pki.MemberOf("shop", look.Record.UID).Name)
 	go func() { _ = rpc.Serve(t.Context(), l, creds, mux) }()
@@ -66,7 +69,7 @@ func startShop(t *testing.T, r adoption.Record, state api.CopyState) shop {
 	look.Record.Spec.Seed = new(fleet.Backup)
 	bed.Add(look)
 	deps := admin.Deps{Store: bed.Store, Authority: bed.Authority, Backups: bed.Backups, Members: rpc.NewClient(bed.Credentials(pki.Operator, "op0"), pki.Member)}
-	s := shop{&Adopter{Server: &admin.Server{Deps: deps}}, bed}
+	s := shop{&Adopter{Server: &admin.Server{Deps: deps}}, bed, word}
 	s.Mount(bed.Mux)
 	if r.Stage != "" {
 		r.UID, r.Spec = look.Record.UID, look.Record.Spec

@@ -76,3 +76,29 @@ func (o *oldCluster) lowestVersion(ctx context.Context, members []adoption.Membe
 	}
 	return lowest
 }
+
+// A finished abort has forgotten its credentials. If a rebuild brings it back, the old cluster may have no quorum until the seats answer again.
+
+// recallSource returns what the copy's members still have of them.
+func (a *Adopter) recallSource(ctx context.Context, r adoption.Record) (_ adoption.Source, found bool) {
+	c := a.cluster(r.Spec.Name)
+	if !r.Stage.GivenUp() || !r.Rebuilt() || !r.Source.Bare() || !r.Has(c) {
+		return adoption.Source{}, false
+	}
+	word, _ := a.wordOf(ctx, c) // or else a person gives them
+	return word.Source, word.Source.Endpoints != nil && word.OldID == r.OldID
+}
+
+// resupply takes them from a person. The peer ports can check them with no quorum.
+func (a *Adopter) resupply(ctx context.Context, was adoption.Record, source adoption.Source) (none rpc.None, _ error) {
+	was.Source = source
+	if err := checkPeerPorts(ctx, was); err != nil {
+		return none, err
+	}
+	return a.order(ctx, was.Spec.Name, "gave its aborted adoption new credentials", func(r *adoption.Record) *fleet.Refusal {
+		if r.UID == was.UID && r.Stage == adoption.Aborting {
+			r.Source = source
+		}
+		return nil
+	})
+}

@@ -107,6 +107,8 @@ func (a *Adopter) start(ctx context.Context, req api.AdoptRequest) (none rpc.Non
 	}
 	was, c := a.cached(name), a.cluster(name)
 	switch {
+	case was.Stage == adoption.Aborting && was.Rebuilt() && id == was.OldID:
+		return a.resupply(ctx, was.Record, req.Source)
 	case c.UID == "" || c.Deleting || c.UID == was.UID && (was.Stage.Undecided() || was.Stage.GivenUp()):
 	case c.UID == was.UID && slices.Contains(was.Source.Endpoints, req.Source.Endpoints[0]) && (id == 0 || id == was.OldID):
 		return none, nil

@@ -50,6 +50,9 @@ type Source struct {
 	Logins []string `json:"logins,omitzero"`
 }
 
+// Bare reports whether it has no credentials.
+func (s Source) Bare() bool { return s.Client == Keys{} && s.Peer == Keys{} && s.User == "" }
+
 // Keys are the contents of PEM files.
 type Keys struct {
 	CA   string `json:"ca,omitzero"`

@@ -51,11 +51,11 @@ func (r *readRights) check(ctx context.Context, keys []*mvccpb.KeyValue) error {
 	for _, kv := range keys {
 		want = span{min(want.first, string(kv.GetKey())), max(want.last, string(kv.GetKey())), max(want.at, fleet.Revision(kv.GetModRevision()))}
 	}
-	for try := time.Duration(0); want.first < r.granted.first || want.last > r.granted.last || want.at > r.granted.at; try++ {
-		if try > 0 && !pace.Sleep(ctx, min(try*time.Millisecond, againAfter)) {
+	for try := 0; want.first < r.granted.first || want.last > r.granted.last || want.at > r.granted.at; try++ {
+		if try > 0 && !pace.Sleep(ctx, min(time.Duration(try)*time.Millisecond, againAfter)) {
 			return status.FromContextError(ctx.Err()).Err()
 		}
-		if err := r.ask(ctx, want, (1+try*try)*againAfter); err != nil {
+		if err := r.ask(ctx, want, time.Duration(1+try*try)*againAfter); err != nil {
 			return err
 		}
 	}

@@ -140,3 +140,16 @@ func TestALostFleetsClusterIsNotAdoptedAgain(t *testing.T) {
 	}
 	require.True(t, s.bed.Record("lost").Inherited)
 }
+
+// The stand-in takes no start for a repeat, and nor do operators that have forgotten the source in a rebuild.
+func TestOnlyTheSameManifestTakesAnAdoptedClusterOverUnasked(t *testing.T) {
+	for from, want := range map[string]adoption.Stage{"http://192.0.2.1:2379": adoption.Adopted, "http://192.0.2.2:2379": adoption.Copying} {
+		a := startAdopting(t, "Retain", goalCutover, "uid-shop")
+		a.change(func(r *adoption.Record) { r.Stage = adoption.Adopted })
+		a.work()
+		a.delete()
+		a.add(resourceOf("shop", map[string]any{"adopt": map[string]any{"from": []any{from}, "goal": goalCutover}}))
+		a.work()
+		require.Equal(t, want, a.object().stage(), from)
+	}
+}

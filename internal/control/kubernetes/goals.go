@@ -122,6 +122,12 @@ func (c *Controller) startAdoption(ctx context.Context, cluster *EtcdCluster, wa
 		if record, err := c.record(ctx, spec.Name); record.UID != was.UID { // only that says which namespace began it
 			return none, cmp.Or[error](err, fleet.Refuse(fleet.Busy, "an adoption of this name is under way, and its copy has yet to be made"))
 		}
+	} else if was.Stage == adoption.Adopted {
+		if record, err := c.record(ctx, spec.Name); err != nil {
+			return none, err
+		} else if record.UID == was.UID && !record.Deleting && sameSource(record.Spec, spec) {
+			return was, nil
+		}
 	}
 	source, err := c.sourceOf(ctx, cluster)
 	if err == nil {

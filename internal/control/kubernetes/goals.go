@@ -112,17 +112,18 @@ func (c *Controller) startAdoption(ctx context.Context, cluster *EtcdCluster, wa
 	if err != nil {
 		return none, err
 	}
-	if was.UID == "" && cluster.ownUID() == "" {
+	switch {
+	case was.UID == "" && cluster.ownUID() == "":
 		if inherited, err := c.isInherited(ctx, spec); err != nil {
 			return none, err
 		} else if inherited {
 			return api.Adoption{Stage: inheritedStage}, nil
 		}
-	} else if was.Stage.Undecided() && cluster.ownUID() == "" && cluster.Namespace != c.Namespace {
+	case was.Stage.Undecided() && cluster.ownUID() == "" && cluster.Namespace != c.Namespace:
 		if record, err := c.record(ctx, spec.Name); record.UID != was.UID { // only that says which namespace began it
 			return none, cmp.Or[error](err, fleet.Refuse(fleet.Busy, "an adoption of this name is under way, and its copy has yet to be made"))
 		}
-	} else if was.Stage == adoption.Adopted {
+	case was.Stage == adoption.Adopted:
 		if record, err := c.record(ctx, spec.Name); err != nil {
 			return none, err
 		} else if record.UID == was.UID && !record.Deleting && sameSource(record.Spec, spec) {

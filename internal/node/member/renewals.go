@@ -9,8 +9,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/lease"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 )
 
@@ -145,8 +148,7 @@ func (b batchingLeases) renewEach(ctx context.Context, distinct []*oneRenewal) {
 			return
 		}
 		go func() {
-			r.since = api.Now()
-			r.err = b.LeaseServer.LeaseKeepAlive(r)
+			r.renewBy(b.LeaseServer)
 			if r.err == nil && r.reply.TTL > 0 {
 				r.since = b.early.m.restartIfLate(ctx, lease.LeaseID(r.id), r.since)
 			}
@@ -177,6 +179,20 @@ type oneRenewal struct {
 	since api.Uptime
 	err   error
 	reply *pb.LeaseKeepAliveResponse
+}
+
+// errDeposed is etcd's answer at a leader that has been held up, and can't show that it still leads.
+var errDeposed = status.Error(codes.Unknown, lease.ErrNotPrimary.Error())
+
+// renewBy repeats a renewal that an election has overtaken, and etcd then passes it on to the new leader.
+func (r *oneRenewal) renewBy(etcd pb.LeaseServer) {
+	r.err = pace.Poll(r.ctx, func() (bool, error) {
+		r.since = api.Now()
+		if err := etcd.LeaseKeepAlive(r); !errors.Is(err, errDeposed) {
+			return true, err
+		}
+		return false, nil
+	})
 }
 
 func (r *oneRenewal) Context() context.Context { return r.ctx }

@@ -116,3 +116,24 @@ func TestAFollowerKeepsUpWithThousandsOfRenewalsOnOneStream(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, connections.Load(), int64(leases/4))
 }
+
+// deposedOnce answers its first renewal as etcd does at a leader that has just been deposed.
+type deposedOnce struct {
+	pb.LeaseServer
+	knows bool
+}
+
+func (d *deposedOnce) LeaseKeepAlive(s pb.Lease_LeaseKeepAliveServer) error {
+	if d.knows {
+		return s.Send(&pb.LeaseKeepAliveResponse{TTL: 60})
+	}
+	d.knows = true
+	return errDeposed
+}
+
+func TestARenewalThatAnElectionOvertakesIsMadeAgain(t *testing.T) {
+	r := oneRenewal{ctx: t.Context()}
+	r.renewBy(new(deposedOnce))
+	require.NoError(t, r.err)
+	require.EqualValues(t, 60, r.reply.TTL)
+}

@@ -29,6 +29,6 @@ A model that wrote none of the changes from 919c14cc to 9182d770 read them, and 
 
 ## What was done
 
-The four tests of members got the edits above. The seeded checker's two changes stand, and their cases are in the known issues. These are still looser too: the ledger bed's `put` and `holds`, the rescue's `Sync`, the bulk loads' deadlines, and the member harness's `serve`.
+The four tests of members got the edits above. The seeded checker's two changes stand, and their cases are in the known issues. These are still looser too: the ledger bed's `put` and `holds`, and the rescue's `Sync`. The bulk loads have ten minutes, and `serve` causes no sync.
 
 Acceptance has one try again wherever a read follows a restore, in `contentsNow`. An old member may have exited only after a cutover.

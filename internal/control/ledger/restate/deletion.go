@@ -20,9 +20,9 @@ func (f Findings) doubtsDeletion(left fleet.RecordCopy, s Stored) bool {
 	}
 	last := s.Copy.Record
 	return slices.ContainsFunc(f.Volumes, func(v Finding) bool {
-		leftBehind := last.HasRetired(v.Where.ID) || last.Member(v.Where.ID) != nil
+		leftBehind := last.ConfirmedStopped && last.HasRetired(v.Where.ID)
 		servedSince := v.Copy != nil && RebuiltBetween(s.Copy.Version, v.Copy.Version)
-		return f.holder(v) == s.UID && (!leftBehind || servedSince)
+		return (f.holder(v) == s.UID || v.isUnread() && v.Where.ID.MadeFor(s.UID)) && (!leftBehind || servedSince)
 	})
 }
 

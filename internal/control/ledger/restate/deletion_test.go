@@ -13,6 +13,12 @@ func TestTheStoresWordOfADeletionOnlyBlocksAClusterThatHasVolumes(t *testing.T) 
 	last := live
 	last.Version, last.Record.Deleting, last.Record.Members = 90, true, nil
 	ended, begun := []Stored{{UID: uid, Copy: &last}}, []Stored{{UID: uid, Copy: &live, Deleting: true}}
+	paused := live
+	paused.Record.Deleting = true
+	away := []Finding{unread(1), unread(2), unread(3)}
+	for i := range away {
+		away[i].Where.ID = away[i].Where.ID.Of(uid)
+	}
 	for name, test := range map[string]struct {
 		left  fleet.Cluster
 		found Findings
@@ -22,6 +28,8 @@ func TestTheStoresWordOfADeletionOnlyBlocksAClusterThatHasVolumes(t *testing.T) 
 		"it ended elsewhere":                 {nameOnly, Findings{Stored: ended, Volumes: whole(1, 3)}},
 		"it ended, after an old ledger":      {live.Record, Findings{Stored: ended, Volumes: whole(1, 3)}},
 		"it ended, and the machines are off": {live.Record, Findings{Stored: ended, Volumes: []Finding{unread(1), unread(2), unread(3)}}},
+		"it ended, and only a list is left":  {nameOnly, Findings{Stored: ended, Volumes: away}},
+		"it was paused, and backed up":       {nameOnly, Findings{Stored: []Stored{{UID: uid, Copy: &paused}}, Volumes: whole(1, 3)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := with(test.left, test.found)
@@ -38,6 +46,7 @@ func TestTheStoresWordOfADeletionOnlyBlocksAClusterThatHasVolumes(t *testing.T) 
 
 	t.Run("what a deletion left behind stays deleted, unless it has served since", func(t *testing.T) {
 		gaveUp := last
+		gaveUp.Record.ConfirmedStopped = true
 		gaveUp.Record.Retired = []fleet.Retired{{Volume: vol(1)}, {Volume: vol(2)}, {Volume: vol(3)}}
 		found := Findings{Stored: []Stored{{UID: uid, Copy: &gaveUp}}, Volumes: whole(1, 3)}
 		require.Empty(t, with(nameOnly, found).UID)

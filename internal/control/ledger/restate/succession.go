@@ -143,9 +143,14 @@ func (f Findings) outlived(left fleet.RecordCopy) (uids []fleet.ClusterUID) {
 // countUnread counts the volumes that may hold a cluster, and were not read.
 func (f Findings) countUnread(c fleet.Cluster) (n int) {
 	for _, v := range slices.Concat(f.Volumes, f.forgotten(c)) {
-		if v.Testimony == nil && v.Where.Status != scheduling.Gone && !v.Absent && !c.IsNamesakes(v.Where.ID) {
+		if v.isUnread() && !c.IsNamesakes(v.Where.ID) {
 			n++
 		}
 	}
 	return n
+}
+
+// isUnread reports whether the volume may exist, and was not read.
+func (v Finding) isUnread() bool {
+	return v.Testimony == nil && v.Where.Status != scheduling.Gone && !v.Absent
 }

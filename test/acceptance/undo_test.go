@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 )
 
 func TestARestoreInPlaceUnderLoadCanBeUndoneWhole(t *testing.T) {
@@ -80,4 +81,16 @@ func undoUnderLoad(t *testing.T, waits bool) {
 	for _, key := range acknowledged {
 		require.Equal(t, "v", keys[key], key)
 	}
+}
+
+func TestARestoreCanBeUndoneWholeAfterADeletion(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	u := up(t, siteOn(store)+"clusters: [{name: shop}]")
+	u.awaitArchived(u.put(u.etcd(), "first"))
+	u.run("restore", "shop", "--latest", "--accept-data-loss", "--reason", "a mistake", "--wait", "0")
+	u.await(message.Healthy, 2)
+	u.run("delete", "shop", "--destroy-data")
+	done, _ := filepath.Glob(filepath.Join(store, "shop", "*.given-up-*")) // the pattern is valid
+	require.NotEmpty(t, done)
 }

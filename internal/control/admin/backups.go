@@ -35,6 +35,7 @@ func (s *Server) backUp(ctx context.Context, req api.BackUpRequest) (fleet.Backu
 		s.flush(ctx, req.ClusterRef) // the revisions before the snapshot, too
 	}
 	if err == nil && req.KeepAll {
+		s.finishBeforeDeletion(ctx, req.Cluster)
 		err = s.Backups.NoteLastBackup(ctx, backup.Cluster{Name: req.Cluster, UID: req.UID})
 	}
 	return taken, err

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -11,6 +12,18 @@ import (
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
+
+// UndoFor is how long an override can be undone at least, unless its cluster has a retention. The default count spans as much.
+const UndoFor = 23 * time.Hour
+
+// finishBeforeDeletion is the last chance, since a deletion destroys the volumes. A failure stops nothing: a person gave those writes up.
+func (s *Server) finishBeforeDeletion(ctx context.Context, name fleet.ClusterName) {
+	if r, _ := s.Store.Cached(name); len(r.Losses) > 0 {
+		if err := s.FinishRestores(ctx, r.Cluster, time.Now().Add(-UndoFor)); err != nil {
+			slog.Warn("the last writes that a restore gave up may not be in the store", "cluster", name, "error", err)
+		}
+	}
+}
 
 // FinishRestores stores what each of a cluster's restores since a time gave up, unless its command has done so.
 func (s *Server) FinishRestores(ctx context.Context, c fleet.Cluster, since time.Time) error {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"requorum/internal/control/admin"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
@@ -21,8 +22,7 @@ const (
 	backupPatience = 30 * time.Second
 	// tidyTimeout bounds the deletions that follow a backup.
 	tidyTimeout = 20 * time.Second
-	// undoFor is how long an override can be undone at least, unless its cluster has a retention. The default count spans as much.
-	undoFor = 23 * time.Hour
+	undoFor     = admin.UndoFor
 )
 
 // Backups says where and how often clusters are backed up.

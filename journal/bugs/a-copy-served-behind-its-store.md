@@ -14,7 +14,7 @@ A stray or forged object destroys nothing. The cluster recovers by itself once t
 
 **Not chosen.** Holding the record for a survey, which remembers every generation that it sees, and so would let one object move the counters for good. Trusting the store's notes of another history, which a copy that claimed by mistake leaves against the original.
 
-**What remains.** A copy serves until it claims the store, since a rehearsal must, and for up to about half a minute after. This rule has no form in the seeded simulation, which has one fleet and no copy.
+**What remains.** A copy serves until it claims the store, since a rehearsal must, and for up to about half a minute after. The seeded simulation has the block and its endings, but not the comparison, since it has no copy of a fleet.
 
 **Cost.** Any machine's credential for the store can stop a cluster until a person acts. A copy's idle clusters need a choice too, since the original stored their gates' entries.
 

@@ -18,4 +18,4 @@ At first the rule held for every rebuild on hosts. Two tests showed that a fleet
 
 **Cost.** Such a rebuild that can't read the store blocks every cluster until it can. One silent machine had that effect already. A cluster whose majority is mirrored needs an override if the ledger was lost between its seals and its next generation.
 
-**Test.** `restate` `TestMachinesThatNothingNamesMayHaveALaterGeneration`. The seeded simulation has a scheduler that lists every volume, so it has no weakened form of this rule.
+**Test.** `restate` `TestMachinesThatNothingNamesMayHaveALaterGeneration`. The blow "ledger lost with its list of machines" catches a weakened form under rule 16.

@@ -146,9 +146,9 @@ func weighAgain(c fleet.Case, copies []Copy, have material, committed fleet.Posi
 		}
 	}
 	if earlier.Kind() == fleet.NewHistory {
-		// An override may have chosen a volume that is a base and no witness.
+		// An override may have chosen a volume that is a base and no witness. One that chose a backup has no log, and nor has a blank joiner.
 		for _, base := range have.bases {
-			if base.Disk.Log.Last == earlier.Log.Last {
+			if base.Disk.Log.Last == earlier.Log.Last && earlier.Backup == nil {
 				return Weight{
 					Source: &base, Committed: earlier.Committed, Memberships: earlier.Memberships,
 					Why: fmt.Sprintf("generation %d never opened, and %s holds what the override chose", c.Closing, base),

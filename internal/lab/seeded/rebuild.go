@@ -228,7 +228,7 @@ func (w *world) survey(from host) restate.Findings {
 		}
 		found.Volumes = append(found.Volumes, f)
 	}
-	return found
+	return w.hearsay.amend(found, w.machines)
 }
 
 // corroborate checks the record against the scheduler's list, and the agents' reports.

@@ -79,6 +79,7 @@ type world struct {
 	calmHeldUntil time.Duration
 	serial        uint64
 	deadMachines  int
+	hearsay       hearsay
 	// repeatRewrite, if set, is given what delivers each rewrite again.
 	repeatRewrite func(again func())
 	// holdDelete, if set, takes the next deletion on its way to the scheduler.

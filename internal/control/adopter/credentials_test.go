@@ -31,8 +31,8 @@ func TestAnAbortThatARebuildBringsBackGetsItsCredentialsFromTheCopy(t *testing.T
 	r := s.cached("shop")
 	s.word.Store(&api.CopyWord{Follows: true, OldID: r.OldID, Source: adoption.Source{Endpoints: r.Source.Endpoints, User: "root", Password: "root"}})
 	ctx, stop := context.WithCancel(t.Context())
-	ended := make(chan error)
-	go func() { ended <- s.attempt().run(ctx) }()
+	ended := make(chan struct{})
+	go func() { _ = s.attempt().run(ctx); close(ended) }() // the record shows how it went
 	defer func() { stop(); <-ended }()
 	require.Eventually(t, func() bool { return s.cached("shop").Owner != "" }, adoption.Patience, reviewEvery)
 	require.Equal(t, "root", s.cached("shop").Source.Password)

@@ -49,7 +49,7 @@ func (l *tenantLessor) awaitsOldLeases(expired *lease.Lease) bool {
 func (m *member) outsideLeaseWait(handler grpc.UnaryHandler) grpc.UnaryHandler {
 	const hidden = int64(etcddb.WaitLease)
 	return func(ctx context.Context, req any) (any, error) {
-		if usesLease(req) {
+		if usesLease(req) || asksWhoIsAhead(req, m.node.KV().FirstRev) {
 			if err := m.lessor.refusal(); err != nil {
 				return nil, err
 			}
@@ -78,6 +78,20 @@ func usesLease(req any) bool {
 	case *pb.TxnRequest:
 		leased := func(op *pb.RequestOp) bool { return usesLease(op.GetRequestPut()) || usesLease(op.GetRequestTxn()) }
 		return slices.ContainsFunc(r.GetSuccess(), leased) || slices.ContainsFunc(r.GetFailure(), leased)
+	}
+	return false
+}
+
+// asksWhoIsAhead reports whether a call reads the keys that were made up to a revision that is older than the history.
+// etcd's clients take a lock, or the lead, once that finds none, and the holder's key may have been lost or renumbered.
+func asksWhoIsAhead(req any, firstRevision func() int64) bool {
+	switch r := req.(type) {
+	case *pb.RangeRequest:
+		return r.GetMaxCreateRevision() > 0 && r.GetMaxCreateRevision() < firstRevision()
+	case *pb.TxnRequest:
+		return slices.ContainsFunc(slices.Concat(r.GetSuccess(), r.GetFailure()), func(op *pb.RequestOp) bool {
+			return asksWhoIsAhead(op.GetRequestRange(), firstRevision) || asksWhoIsAhead(op.GetRequestTxn(), firstRevision)
+		})
 	}
 	return false
 }

@@ -38,7 +38,7 @@ type loginsRequest struct {
 
 // logins are the tokens that are in use, by their serials.
 type logins struct {
-	// began is when the process started. For tokenIdle it can't know which were in use then.
+	// began is when the process started, or the oldest that it inherits from. For tokenIdle it can't know which were in use then.
 	began     time.Time
 	passwords passwords
 	untold    untold
@@ -100,7 +100,7 @@ func (l *logins) prune(now time.Time) {
 
 // shareLogins learns of the other members' logins, and forgets those that have ended.
 func (m *member) shareLogins(ctx context.Context) {
-	go m.fetchMatches(ctx)
+	go m.fetchLogins(ctx)
 	for pace.Sleep(ctx, untoldFor()) {
 		m.logins.prune(time.Now())
 	}

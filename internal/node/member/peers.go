@@ -109,6 +109,7 @@ func (m *member) servePeers(ctx context.Context, l net.Listener) error {
 	seeOff.Handle(mux, m.seeClientsOff)
 	noteLogins.Handle(mux, m.noteLogins)
 	askLogin.Handle(mux, m.answerLogin)
+	askLogins.Handle(mux, m.answerLogins)
 	swapMatches.Handle(mux, m.swapMatches)
 	askOutOfDisk.Handle(mux, m.answerOutOfDisk)
 	askOpen.Handle(mux, m.answerOpen)

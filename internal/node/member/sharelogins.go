@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"time"
 
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -70,8 +71,8 @@ func (m *member) tellUntold() {
 	}
 }
 
-// fetchMatches learns of the passwords that matched before this member started.
-func (m *member) fetchMatches(ctx context.Context) {
+// fetchLogins learns of the tokens that were in use, and the passwords that matched, before this member started.
+func (m *member) fetchLogins(ctx context.Context) {
 	if m.gate.Await(ctx, math.MaxInt64) != nil || !m.node.AuthStore().IsAuthEnabled() {
 		return
 	}
@@ -80,6 +81,9 @@ func (m *member) fetchMatches(ctx context.Context) {
 	m.toPeers(func(address string, ref peerRef) {
 		matches, _ := swapMatches.Call(ctx, m.peers, address, matchesRequest{peerRef: ref, WantAll: true}) // another may answer
 		m.takeMatches(matches)
+		if known, err := askLogins.Call(ctx, m.peers, address, ref); err == nil {
+			m.logins.inherit(known, time.Now())
+		}
 	})
 }
 

@@ -15,9 +15,9 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// lineageReach bounds the search for the generation that named a log's etcd cluster. The ID of a stock member
-// looks like one of any generation.
-const lineageReach = 1 << 16
+// Any earlier generation may have named a log's etcd cluster, and a rebuild of the ledger leaps over 100,000. So all are tried, up to
+// mostGenerations. A member's ID that shows a later one is nearly sure to be stock etcd's, and gets a search of only stockReach.
+const mostGenerations, stockReach = 1 << 24, 1 << 16
 
 // MayDestroy returns why an order to destroy one cluster's data does not cover a volume, or nil if it does.
 // log is zero if the volume has none that can be read.
@@ -33,7 +33,10 @@ func MayDestroy(m volume.Manifest, log walfile.IDs, order message.VolumeRef) *fl
 
 // logOf reports whether a log is of some generation of a cluster.
 func logOf(uid fleet.ClusterUID, log walfile.IDs) bool {
-	return fleet.LogOwner(log).IsOf(uid, lineageReach)
+	if log.Member.Generation() > mostGenerations {
+		return fleet.LogOwner(log).IsOf(uid, stockReach)
+	}
+	return fleet.LogOwner(log).IsOf(uid, mostGenerations)
 }
 
 func (a *agent) clearForDeletion(ctx context.Context, order message.VolumeRef) (rpc.None, error) {

@@ -7,7 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/node/agent"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
 )
 
@@ -46,4 +49,17 @@ func TestAVolumeWithNoManifestShowsWhoseLogItHolds(t *testing.T) {
 	require.NoError(t, os.Remove(volume.ManifestPath(c.path())))
 	c.eventually("the log is read", func() bool { return c.look().LogOwner.IsOf(c.id.UID, fleet.ShortReach) })
 	require.False(t, c.look().LogOwner.IsOf("other", fleet.ShortReach))
+}
+
+func TestALogIsItsClustersAfterAnyRebuilds(t *testing.T) {
+	own, other := message.VolumeRef{UID: "own", Volume: "shop.1"}, message.VolumeRef{UID: "other", Volume: "shop.1"}
+	for _, rebuilds := range []fleet.Rebuilds{0, 1, 3} {
+		issued := fleet.Generation(rebuilds.Above() + fleet.RebuildLeap)
+		for _, named := range []fleet.Generation{1, issued / 2, issued} {
+			log := walfile.IDs{Cluster: own.UID.EtcdClusterID(named), Member: fleet.NewMemberID(issued, uint32(issued)+1)}
+			require.Nil(t, agent.MayDestroy(volume.Manifest{}, log, own), "named in %d, issued in %d", named, issued)
+			require.NotNil(t, agent.MayDestroy(volume.Manifest{}, log, other))
+		}
+	}
+	require.NotNil(t, agent.MayDestroy(volume.Manifest{}, walfile.IDs{Cluster: 0xcdf818194e3a8c32, Member: 0x8e9e05c52164694d}, own), "a stock member's")
 }

@@ -176,6 +176,9 @@ func restoreCommand(g *globals) *cobra.Command {
 			if err := awaitRestored(ctx, client, name, req.As != "", made, wait); err != nil {
 				return advisedError{err, g.command("explain %s", name)}
 			}
+			if latest && req.As != "" {
+				warnIfBlocked(cmd, client, req.ClusterRef)
+			}
 			// An inherited cluster has got a new UID, and had no volume to give up.
 			if now, _ := refTo(ctx, client, args[0], ""); req.As == "" && wait > 0 && (now == req.ClusterRef || now.UID == "") {
 				if _, err := access.Await(ctx, client, api.StoreGivenUp, req.ClusterRef); err != nil {
@@ -227,6 +230,14 @@ func aimAtLatest(ctx context.Context, client *access.Client, req *message.Restor
 	}
 	req.To.Revision, req.Latest = stored.Eras[len(stored.Eras)-1].To.Revision, stored.End.Index != 0
 	return nil
+}
+
+// warnIfBlocked says that nobody knows a blocked cluster's last write.
+func warnIfBlocked(cmd *cobra.Command, client *access.Client, ref message.ClusterRef) {
+	history, _ := access.Read(cmd.Context(), client, api.GetHistory, ref.Cluster) // a deleted one has no record
+	if c := history.Record; c.UID == ref.UID && c.Blocked != nil && !c.Inherited {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s is blocked, so its volumes may have later writes than the store.\n", ref.Cluster)
+	}
 }
 
 // checkChosen refuses to take an inherited cluster for one of several that it may stand for.

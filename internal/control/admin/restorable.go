@@ -111,7 +111,31 @@ func checkReach(req message.RestoreRequest, e backup.Ending) error {
 	} else if !e.FallsShort() {
 		return nil
 	}
-	command := fmt.Sprintf("restore %s --uid %s --to-revision %d", req.Cluster, req.UID, e.Chain.Reaches().Revision)
+	return refuseLatest(req, e.Chain.Reaches().Revision, e.Missing())
+}
+
+// leastLatest returns a revision that a restore of the latest must reach: the highest that the cluster, if it
+// still exists, is known to have committed.
+func (s *Server) leastLatest(ctx context.Context, req message.RestoreRequest) (fleet.Revision, error) {
+	if !req.Latest {
+		return 0, nil
+	}
+	look, err := s.assess(ctx, req.Cluster)
+	if fleet.ReasonOf(err) == fleet.NotFound {
+		return 0, nil
+	} else if err != nil || look.Record.UID != req.UID || look.Record.Inherited {
+		return 0, err
+	} else if disputeIn(look) != "" { // a wrong copy may have a wrong revision
+		return 0, nil
+	} else if b := look.Block; b != nil && !b.Superseded {
+		return b.GuaranteedRevision + fleet.Revision(b.LostRevisions), nil
+	}
+	return look.GuaranteedRevision, nil
+}
+
+// refuseLatest names the command that restores what there is.
+func refuseLatest(req message.RestoreRequest, stored fleet.Revision, missing string) error {
+	command := fmt.Sprintf("restore %s --uid %s --to-revision %d", req.Cluster, req.UID, stored)
 	if req.Reason == "" {
 		command += " --as " + string(req.As)
 	} else {
@@ -123,5 +147,5 @@ func checkReach(req message.RestoreRequest, e backup.Ending) error {
 	if req.RevokeLeases != nil {
 		command += fmt.Sprint(" --revoke-leases ", *req.RevokeLeases)
 	}
-	return fleet.Refuse(fleet.Behind, "the latest of %s can't be restored: %s. To do without that, run `requorum %s`", req.Cluster, e.Missing(), command)
+	return fleet.Refuse(fleet.Behind, "the latest of %s can't be restored: %s. To do without that, run `requorum %s`", req.Cluster, missing, command)
 }

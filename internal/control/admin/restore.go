@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -86,9 +87,15 @@ func (s *Server) restoreAs(ctx context.Context, req message.RestoreRequest) (non
 	case fleet.ReasonOf(err) != fleet.NotFound:
 		return none, err
 	}
+	least, err := s.leastLatest(ctx, req)
+	if err != nil {
+		return none, err
+	}
 	made, _, err := s.reconstruct(ctx, req)
 	if err != nil {
 		return none, err
+	} else if made.Revision < least {
+		return made, refuseLatest(req, made.Revision, fmt.Sprintf("it reached revision %d at least, and the store ends at %d for now", least, made.Revision))
 	}
 	spec.Seed = &made
 	ctx = doing(ctx, "%s of %s (UID %s)", describeCreation(spec), req.Cluster, req.UID)

@@ -48,6 +48,8 @@ type mending struct {
 type mendings struct {
 	mu  sync.Mutex
 	all map[fleet.ClusterUID]mending
+
+	tails tails
 }
 
 func (m *mendings) of(uid fleet.ClusterUID) mending {
@@ -101,6 +103,7 @@ func (o *Operator) mendArchives(ctx context.Context) {
 			}
 		}
 		o.mendings.keepOnly(wanted)
+		o.archiveTails(ctx, turns)
 	})
 }
 

@@ -93,6 +93,9 @@ func (s *standIns) archived(uid fleet.ClusterUID, at time.Time) {
 // behind returns how late each owned cluster is whose snapshots or log have been held up for long.
 func (o *Operator) behind(now time.Time) map[fleet.ClusterUID]time.Duration {
 	late := o.backupTurns.late(now)
+	for uid, by := range o.mendings.tails.late(now) {
+		late[uid] = max(late[uid], by)
+	}
 	o.standIns.mu.Lock()
 	defer o.standIns.mu.Unlock()
 	for uid, since := range o.standIns.since {

@@ -37,6 +37,8 @@ type ArchiveGap struct {
 	// Reached is where the cluster was at After. Last had been committed by the time By.
 	Reached Moment    `json:"reached"`
 	By      time.Time `json:"by"`
+	// Reaches is set if the archive does not go on from Last. It is a revision that had been reached by then.
+	Reaches Revision `json:"reaches,omitzero"`
 }
 
 // StartIn returns the entry after which a log has all the rest of the gap. An old copy may end in entries that were never
@@ -45,6 +47,8 @@ func (g ArchiveGap) StartIn(l Log) (_ Position, has bool) {
 	start := l.Base
 	if l.Has(g.After) {
 		start = g.After
+	} else if g.Reaches != 0 { // nothing shows that the log is of the store's history
+		return start, false
 	}
 	return start, l.Has(g.Last) && start.Index < g.Last.Index && start.Compare(g.After) >= 0
 }

@@ -46,7 +46,11 @@ func (a *agent) fillArchive(ctx context.Context, req api.FillArchiveRequest) (no
 	}
 	slog.Info("uploading entries that the archive lacks", "volume", req.Volume, "mirror", req.Mirror, "from", from, "to", req.Gap.Last)
 	return from, log.each(from, req.Gap.Last, func(x etcddir.Excerpt) error {
-		g, err := putExcerpt(ctx, store, cluster, x, req.Gap.Reached.Revision, committedBy(x, since, req.Gap.By))
+		revision := req.Gap.Reached.Revision
+		if x.Last == req.Gap.Last {
+			revision = max(revision, req.Gap.Reaches)
+		}
+		g, err := putExcerpt(ctx, store, cluster, x, revision, committedBy(x, since, req.Gap.By))
 		since = g.At
 		return err
 	})

@@ -49,3 +49,43 @@ func (s *Store) SegmentsEndingAt(ctx context.Context, c Cluster, last fleet.Posi
 	later, _, err := s.segments(ctx, c, last)
 	return slices.DeleteFunc(later, func(g Segment) bool { return g.Last != last }), err
 }
+
+// Tails returns the ways to take a history's archive on to a committed entry, the best first: from its last segment,
+// and from a later snapshot. There are none if it reaches that far, or if retention has removed that history.
+func (s *Store) Tails(ctx context.Context, c Cluster, last fleet.Position, reaches fleet.Moment) ([]fleet.ArchiveGap, error) {
+	snapshots, err := s.List(ctx, c)
+	if err != nil && !errors.Is(err, ErrSomeUnread) {
+		return nil, err
+	}
+	segments, err := s.Segments(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	tails := tailsIn(snapshots, segments, last, reaches)
+	if len(tails) > 0 && !s.NeverDoubted(ctx, c) {
+		return nil, fleet.Refuse(fleet.Diverged, "the store may have another history of %s", c.Name)
+	}
+	return tails, nil
+}
+
+func tailsIn(snapshots []fleet.Backup, segments []Segment, last fleet.Position, reaches fleet.Moment) (tails []fleet.ArchiveGap) {
+	from := func(end fleet.Position, reached fleet.Moment) {
+		if end.Compare(last) < 0 && end.Index < last.Index {
+			tails = append(tails, fleet.ArchiveGap{After: end, Last: last, Reached: reached, By: reaches.Time, Reaches: max(1, reaches.Revision)})
+		}
+	}
+	notLater := func(p fleet.Position) bool { return p.Term.Generation() <= last.Term.Generation() }
+	var end Segment
+	for _, g := range segments {
+		if notLater(g.Last) && g.Last.Compare(end.Last) > 0 {
+			end = g
+		}
+	}
+	if end.Last.Index != 0 || len(snapshots)+len(segments) == 0 {
+		from(end.Last, fleet.Moment{Revision: end.Revision, Time: end.At})
+	}
+	if i := slices.IndexFunc(snapshots, func(b fleet.Backup) bool { return notLater(b.Applied) && b.Applied.Compare(end.Last) > 0 }); i >= 0 {
+		from(snapshots[i].Applied, fleet.Moment{Revision: snapshots[i].Revision, Time: snapshots[i].At})
+	}
+	return tails
+}

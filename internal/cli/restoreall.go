@@ -123,6 +123,13 @@ func (g *globals) restoreAll(cmd *cobra.Command, client *access.Client, req mess
 	if err != nil {
 		return err
 	}
+	recorded, err := recordedRestores(ctx, client, all)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(recorded)) {
+		missing = append(missing, api.Stored{Name: name})
+	}
 	results, failures := make([]restoredCluster, len(missing)), make([]error, len(missing))
 	var restores sync.WaitGroup
 	var printing sync.Mutex
@@ -132,7 +139,11 @@ func (g *globals) restoreAll(cmd *cobra.Command, client *access.Client, req mess
 		turns <- struct{}{}
 		restores.Go(func() {
 			defer func() { <-unopened }()
-			made, err := restoreMissing(ctx, client, c, req, wait)
+			var err error
+			made, begun := recorded[c.Name]
+			if !begun {
+				made, err = restoreMissing(ctx, client, c, req, wait)
+			}
 			<-turns
 			if err == nil {
 				err = awaitRestored(ctx, client, c.Name, false, made, wait)
@@ -161,7 +172,7 @@ func (g *globals) restoreAll(cmd *cobra.Command, client *access.Client, req mess
 	if g.output == "text" {
 		notices = cmd.OutOrStdout()
 	}
-	g.showPassedOver(notices, all)
+	g.showPassedOver(notices, slices.DeleteFunc(slices.Clone(all), func(c api.Stored) bool { return recorded[c.Name].Key != "" }))
 	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 	err = g.print(cmd, results, func(w io.Writer) {
 		done := "Restored"
@@ -171,6 +182,30 @@ func (g *globals) restoreAll(cmd *cobra.Command, client *access.Client, req mess
 		fmt.Fprintf(w, "%s %d of %s that the fleet lacked.\n", done, len(results)-len(failures), counted(len(results), "cluster"))
 	})
 	return cmp.Or(cmp.Or(failures...), firstUnread(all), err)
+}
+
+// recordedRestores returns the snapshots of the restores that an earlier run began, and that have yet to take writes.
+func recordedRestores(ctx context.Context, client *access.Client, all []api.Stored) (map[fleet.ClusterName]fleet.Backup, error) {
+	recorded := map[fleet.ClusterName]fleet.Backup{}
+	for _, c := range all {
+		if c.State != api.StoredNamesake {
+			continue
+		}
+		h, err := access.Read(ctx, client, api.GetHistory, c.Name)
+		if err != nil && fleet.ReasonOf(err) != fleet.NotFound {
+			return nil, err
+		}
+		pending := h.Record.Override
+		for _, cert := range slices.Backward(h.Certificates) {
+			if cert.Case.Opened == h.Record.Opened {
+				pending = cmp.Or(pending, cert.Override)
+			}
+		}
+		if !h.Record.Inherited && !h.Record.Deleting && pending != nil && pending.Restore && pending.Block.Backup != nil {
+			recorded[c.Name] = *pending.Block.Backup
+		}
+	}
+	return recorded, nil
 }
 
 // succeedFleet does nothing with no directory. The key in it never leaves this machine.

@@ -14,7 +14,7 @@ func (s *Server) CheckAdoptee(ctx context.Context, spec fleet.Spec, bytes int64)
 	}
 	// Its old etcd may have started again with no keys, and the lost data would pass for an earlier cluster's.
 	_, own := s.Store.Peek(spec.Name)
-	if lost, err := s.findInherited(ctx, []fleet.ClusterName{spec.Name}, map[fleet.ClusterName]fleet.Spec{spec.Name: spec}); err != nil {
+	if lost, _, err := s.findInherited(ctx, []fleet.ClusterName{spec.Name}, map[fleet.ClusterName]fleet.Spec{spec.Name: spec}); err != nil {
 		return err
 	} else if len(lost) > 0 && !own {
 		return fleet.Refuse(fleet.Mismatch, "the backup store has a lost fleet's cluster named %s. Restore that, or adopt under another name. To free the name, `apply` it and then `delete` it", spec.Name)

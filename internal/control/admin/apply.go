@@ -52,7 +52,7 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	if err := s.checkRoom(ctx, specs, settings.Drained); err != nil {
 		return api.Applied{}, err
 	}
-	inherited, err := s.findInherited(ctx, applied.Created, specs)
+	inherited, stored, err := s.findInherited(ctx, applied.Created, specs)
 	if err != nil {
 		return api.Applied{}, err
 	}
@@ -99,7 +99,7 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 			if !found {
 				c = fleet.NewCluster(newUID(), specs[name])
 				c.Seats = seats[name]
-				c.History, err = s.firstRevision(writing, c.Spec, rebuilt)
+				c.History, err = s.firstRevision(writing, c.Spec, rebuilt || stored[name])
 			}
 			if err != nil {
 				return err

@@ -23,14 +23,14 @@ const namesTimeout, markPoll = 10 * time.Second, 200 * time.Millisecond
 
 func newUID() fleet.ClusterUID { return fleet.ClusterUID(strings.ToLower(rand.Text())) }
 
-// findInherited returns records for those of the new clusters whose data another fleet has left in the store.
-func (s *Server) findInherited(ctx context.Context, created []fleet.ClusterName, specs map[fleet.ClusterName]fleet.Spec) (map[fleet.ClusterName]fleet.Cluster, error) {
+// findInherited returns records for those of the new clusters whose data another fleet has left in the store, and all of its names.
+func (s *Server) findInherited(ctx context.Context, created []fleet.ClusterName, specs map[fleet.ClusterName]fleet.Spec) (map[fleet.ClusterName]fleet.Cluster, map[fleet.ClusterName]bool, error) {
 	if len(created) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	stored, err := s.storedNames(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var mu sync.Mutex
 	inherited := map[fleet.ClusterName]fleet.Cluster{}
@@ -50,7 +50,7 @@ func (s *Server) findInherited(ctx context.Context, created []fleet.ClusterName,
 			return err
 		})
 	}
-	return inherited, reads.Wait()
+	return inherited, stored, reads.Wait()
 }
 
 // storedNames makes do with an earlier listing while the store is away, since a lost fleet adds no name.

@@ -47,8 +47,6 @@ func (g ArchiveGap) StartIn(l Log) (_ Position, has bool) {
 	start := l.Base
 	if l.Has(g.After) {
 		start = g.After
-	} else if g.Reaches != 0 { // nothing shows that the log is of the store's history
-		return start, false
 	}
 	return start, l.Has(g.Last) && start.Index < g.Last.Index && start.Compare(g.After) >= 0
 }

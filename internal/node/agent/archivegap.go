@@ -29,7 +29,7 @@ func (a *agent) fillArchive(ctx context.Context, req api.FillArchiveRequest) (no
 	}
 	log, err := open(req)
 	from, has := req.Gap.StartIn(log.Log)
-	if !has {
+	if !has || req.Gap.Reaches != 0 && from != req.Gap.After { // only the store's last entry shows that a tail is of its history
 		return req.Gap.Last, err
 	}
 	store, err := a.archiveStore()

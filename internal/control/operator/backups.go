@@ -151,7 +151,7 @@ func (o *Operator) backUpNow(ctx context.Context, req api.BackUpRequest) (fleet.
 // copyRecord leaves the cluster's record beside its backups, as it is now. A store that is down holds nothing up.
 func (o *Operator) copyRecord(ctx context.Context, c fleet.Cluster) {
 	r, exists := o.store.Cached(c.Spec.Name)
-	if !exists || r.UID != c.UID {
+	if !exists || r.UID != c.UID || r.AwaitsOverride() && !r.Deleting { // the store may have been told that it opens
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)

@@ -22,11 +22,12 @@ const (
 // toldSpec is a spec as this replica has last seen it.
 type toldSpec struct {
 	spec           fleet.Spec
+	lapses         int
 	deleting, told bool
 }
 
 // tellSpecs sees that the backup store has the present spec of each owned cluster, for the restore of a lost site.
-// So it does for a deletion, which may wait for long before its record goes.
+// So it does for a deletion, which may wait for long before its record goes, and for the lapse of an override.
 // A replica can't know what the last owner had yet to tell, so it tells each once.
 func (o *Operator) tellSpecs(ctx context.Context) {
 	known := map[fleet.ClusterUID]*toldSpec{}
@@ -45,9 +46,9 @@ func (o *Operator) tellSpecs(ctx context.Context) {
 				continue
 			}
 			if owned[r.UID] = known[r.UID]; owned[r.UID] == nil {
-				owned[r.UID] = &toldSpec{spec: r.Spec}
+				owned[r.UID] = &toldSpec{spec: r.Spec, lapses: len(r.Lapsed)}
 			}
-			if last := owned[r.UID]; last.deleting != r.Deleting || !reflect.DeepEqual(&last.spec, &r.Spec) {
+			if last := owned[r.UID]; last.deleting != r.Deleting || last.lapses != len(r.Lapsed) || !reflect.DeepEqual(&last.spec, &r.Spec) {
 				changed = append(changed, *r)
 			} else if !last.told && len(untold) < untoldPerRound {
 				untold = append(untold, *r)
@@ -62,7 +63,7 @@ func (o *Operator) tellSpecs(ctx context.Context) {
 				return rpc.None{}, errors.Join(o.backups.PutSpec(ctx, o.store.CopyOf(r)), o.withdrawDeletion(ctx, r.Cluster))
 			})
 			// One that fails goes behind the changes, so that it holds none up.
-			*known[r.UID] = toldSpec{r.Spec, r.Deleting, err == nil}
+			*known[r.UID] = toldSpec{r.Spec, len(r.Lapsed), r.Deleting, err == nil}
 			if err != nil {
 				slog.Debug("the backup store has yet to hear of a spec", "cluster", r.Spec.Name, "error", err)
 				retry = time.Now().Add(tellEvery)

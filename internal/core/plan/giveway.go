@@ -64,7 +64,7 @@ func (p *planner) judgeAgain() (why string) {
 	away := slices.DeleteFunc(slices.Concat(before.Members, closed.olderVolumes()), func(m fleet.Member) bool {
 		return m.Fresh || p.Cluster.Member(m.Volume) != nil || p.Volumes[m.Volume].Agent != nil && p.Volumes[m.Volume].Agent.Identity.Generation() > before.Generation
 	})
-	rereading := p.dropFailedReads(away)
+	rereading := p.dropFailedReads(away, true)
 	heard := p.hear(away, before.Generation)
 	found, verdict, _ := closed.judgeClosed(heard)
 	p.out.WantsArchive = closed.out.WantsArchive
@@ -112,7 +112,7 @@ func (p *planner) readMissing() (why string) {
 	if p.returning {
 		return ""
 	}
-	rereading := p.dropFailedReads(missing)
+	rereading := p.dropFailedReads(missing, false)
 	heard := p.hear(missing, 0)
 	// One on a silent machine has not returned. One that is on its way to a live machine has.
 	coming := slices.DeleteFunc(slices.Clone(missing), func(m fleet.Member) bool { return !p.mayCome(m.Volume) || p.silent(m.Volume) })
@@ -148,19 +148,32 @@ func (p *planner) putBack() (pending bool) {
 	return pending
 }
 
-// failedReadLasts is how long a failure to read a volume that was given up stands, so that the opening rests on no old one.
+// failedReadLasts is how long a failure to read a copy that was given up stands, so that the opening rests on no old one.
 const failedReadLasts = time.Second
 
-// dropFailedReads has them all read again once any is old. Two that took turns would never be recent together.
+// mayPass reports whether a read failed in a way that the next may not. A copy that seems empty may lack its mount.
+func mayPass(fault *fleet.Refusal) bool {
+	return fault != nil && (!definite(fault.Reason) || fault.Reason == fleet.Empty)
+}
+
+// dropFailedReads has them all, of volumes and of mirrors, made again once any is old. Two that took turns would never be recent together.
 // It reports whether the opening must wait for that. The wait for their seals may have ended long ago.
-func (p *planner) dropFailedReads(volumes []fleet.Member) (rereading bool) {
+func (p *planner) dropFailedReads(volumes []fleet.Member, seal bool) (rereading bool) {
 	unread := slices.DeleteFunc(slices.Clone(volumes), func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume]
 		t := s.Testimony
-		return !s.atHand() || t == nil || t.Fault == nil || definite(t.Fault.Reason) && t.Fault.Reason != fleet.Empty // a mount may be missing
+		return !s.atHand() || t == nil || !mayPass(t.Fault)
 	})
-	if !slices.ContainsFunc(unread, func(m fleet.Member) bool { return p.Now.Sub(p.Volumes[m.Volume].TestifiedAt) > failedReadLasts }) {
+	mirrors := slices.DeleteFunc(p.donors(), func(mirror fleet.Mirror) bool {
+		t := p.mirrorTestimony(mirror)
+		return t == nil || !mayPass(t.Fault)
+	})
+	if !slices.ContainsFunc(unread, func(m fleet.Member) bool { return p.Now.Sub(p.Volumes[m.Volume].TestifiedAt) > failedReadLasts }) &&
+		!slices.ContainsFunc(mirrors, func(m fleet.Mirror) bool { return p.Now.Sub(p.MirrorsAt[m.ID]) > failedReadLasts }) {
 		return false
+	}
+	for _, mirror := range mirrors {
+		p.testifyMirror(mirror, seal)
 	}
 	for _, m := range unread {
 		s := p.Volumes[m.Volume]
@@ -169,6 +182,15 @@ func (p *planner) dropFailedReads(volumes []fleet.Member) (rereading bool) {
 	}
 	overdue := p.wait(p.watchOf(unreread, "", true, replaceGrace))
 	return !overdue
+}
+
+// WithoutWaitsForCopies begins anew each wait for a volume or a mirror to come, or to be read.
+func (m Memory) WithoutWaitsForCopies() Memory {
+	m = maps.Clone(m)
+	maps.DeleteFunc(m, func(c Condition, _ time.Time) bool {
+		return c.timer == untestified || c.timer == unreread || c.timer == awaited
+	})
+	return m
 }
 
 // beforeOverride returns a planner for the record that the override found, and the volumes as they would be if it lapsed.

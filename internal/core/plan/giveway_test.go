@@ -254,3 +254,34 @@ func TestAnOverrideStaysShutUntilTheStoreSaysThatItCannotHelpTheMirrors(t *testi
 		require.Equal(t, !listed, p.returning)
 	}
 }
+
+// failMirrors has every keeper that has spoken give a fault now.
+func (s *scene) failMirrors(why fleet.Reason) {
+	s.MirrorsAt = map[fleet.MirrorID]time.Time{}
+	for id, said := range s.Mirrors {
+		s.Mirrors[id], s.MirrorsAt[id] = fleet.MirrorTestimony{ID: id, Machine: said.Machine, Fault: fleet.Refuse(why, "it can't be read")}, s.Now
+	}
+}
+
+func TestAnOverrideOpensOnNoOldFailureToReadAMirror(t *testing.T) {
+	for _, c := range []struct {
+		why          fleet.Reason
+		age          time.Duration
+		asked, waits bool
+	}{
+		{fleet.Unchecked, failedReadLasts, false, false},
+		{fleet.Unchecked, 2 * failedReadLasts, true, true},
+		{fleet.Damaged, rereadAfter, false, false},
+		{fleet.Damaged, 2 * rereadAfter, true, false}, // though no volume is in reach
+	} {
+		s, keepersReturn := overriddenFromABackup(t)
+		s.next()
+		keepersReturn()
+		s.failMirrors(c.why)
+		s.Now = s.Now.Add(c.age)
+		p := planner{Observation: s.Observation, next: s.Cluster.Clone(), out: Decision{Memory: Memory{}}}
+		require.Empty(t, p.judgeAgain())
+		require.Equal(t, c.asked, len(p.out.Steps) == len(s.Mirrors), c)
+		require.Equal(t, c.waits, p.returning, c)
+	}
+}

@@ -44,7 +44,7 @@ const (
 	down       timer = iota + well + 1 // it has no quorum, and won't have by itself
 	leaderless                         // its voters run, and commit nothing
 	unled                              // its learners run, and hear no leader
-	unreread                           // a volume that could not be read has yet to be tried again
+	unreread                           // a copy that could not be read has yet to be tried again
 	awaited                            // a better volume is on its way than those at hand
 	unmirrored                         // it waits for a mirror
 	fenced                             // the leases of members that were given up are running out

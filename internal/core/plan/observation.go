@@ -28,6 +28,8 @@ type Observation struct {
 	Floors fleet.Floors
 	// Mirrors has the latest that each mirror's keeper said to this operator, in this generation.
 	Mirrors map[fleet.MirrorID]fleet.MirrorTestimony
+	// MirrorsAt has when each of them did.
+	MirrorsAt map[fleet.MirrorID]time.Time
 	// Nonce is random, and new for each observation: lower-case letters and digits.
 	Nonce string
 	// Machines is the whole fleet's. It is shared, and never changed.

@@ -23,7 +23,7 @@ func (p *planner) takeTestimony(seal fleet.Generation) (complete bool) {
 
 // hear is takeTestimony of some volumes, and of the mirrors.
 func (p *planner) hear(volumes []fleet.Member, seal fleet.Generation) (complete bool) {
-	complete, reread := true, false
+	complete = true
 	for _, m := range volumes {
 		s := p.Volumes[m.Volume]
 		if s.Agent == nil {
@@ -32,7 +32,6 @@ func (p *planner) hear(volumes []fleet.Member, seal fleet.Generation) (complete 
 		t := s.testimony()
 		lacking := t == nil || t.SealedThrough < seal
 		if lacking || p.Now.Sub(s.TestifiedAt) > rereadAfter {
-			reread = reread || !lacking
 			p.testify(m.Volume, seal, admission.Down)
 		}
 		// Passing over a large database while it is read could cost an override its best source.
@@ -43,27 +42,31 @@ func (p *planner) hear(volumes []fleet.Member, seal fleet.Generation) (complete 
 		}
 	}
 	for _, mirror := range p.donors() {
-		heard := p.hearMirror(mirror, seal != 0, reread)
+		heard := p.hearMirror(mirror, seal != 0)
 		complete = complete && heard
 	}
 	return complete
 }
 
 // hearMirror asks a keeper, and reports whether there is nothing more to wait for.
-func (p *planner) hearMirror(mirror fleet.Mirror, seal, again bool) (complete bool) {
+func (p *planner) hearMirror(mirror fleet.Mirror, seal bool) (complete bool) {
 	if !p.heard(mirror) {
 		return true
 	}
 	t := p.mirrorTestimony(mirror)
 	lacking := t == nil || seal && !t.Sealed && t.Fault == nil
 	// What a sealed and intact mirror says can't change.
-	if lacking || again && (!t.Sealed || t.Fault != nil) {
-		p.do("", admission.Down, Step{Machine: mirror.Keeper, TestifyMirror: &message.TestifyMirrorRequest{ID: mirror.ID, Seal: seal}})
+	if lacking || (!t.Sealed || t.Fault != nil) && p.Now.Sub(p.MirrorsAt[mirror.ID]) > rereadAfter {
+		p.testifyMirror(mirror, seal)
 	}
 	if !lacking {
 		return true
 	}
 	return p.wait(p.silenceOfMirror(mirror, replaceGrace))
+}
+
+func (p *planner) testifyMirror(mirror fleet.Mirror, seal bool) {
+	p.do("", admission.Down, Step{Machine: mirror.Keeper, TestifyMirror: &message.TestifyMirrorRequest{ID: mirror.ID, Seal: seal}})
 }
 
 func (p *planner) silenceOfMirror(mirror fleet.Mirror, grace time.Duration) watch {

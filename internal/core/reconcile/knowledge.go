@@ -15,8 +15,9 @@ type knowledge struct {
 	memory     plan.Memory
 	results    map[fleet.VolumeID]*result
 	comparison *plan.Comparison
-	// mirrors has what keepers said in the generation mirrorsIn.
+	// mirrors has what keepers said in the generation mirrorsIn, and mirrorsAt has when.
 	mirrors   map[fleet.MirrorID]fleet.MirrorTestimony
+	mirrorsAt map[fleet.MirrorID]time.Time
 	mirrorsIn fleet.Generation
 	// early marks those that were last read before their members may have made them, and were not found.
 	early map[fleet.MirrorID]bool
@@ -28,6 +29,8 @@ type knowledge struct {
 	unproved bool
 	// unopened is why the last decision's record was kept from the ledger, if the backup store did that.
 	unopened error
+	// told is an override's opening that the backup store has, and that waits for another look.
+	told *Record
 }
 
 // result is what a reconciler's own steps have shown of a volume.
@@ -64,6 +67,7 @@ func (r *Reconciler) Unopened() error { return r.unopened }
 func (r *Reconciler) Borrow(from *Reconciler) {
 	r.memory, r.mutes, r.unopened = from.memory, from.mutes.borrow(), from.unopened
 	r.mirrors, r.mirrorsIn, r.early = maps.Clone(from.mirrors), from.mirrorsIn, maps.Clone(from.early)
+	r.mirrorsAt = maps.Clone(from.mirrorsAt)
 	for v, found := range from.results {
 		r.results[v] = new(*found)
 	}
@@ -80,14 +84,15 @@ func (k *knowledge) of(v fleet.VolumeID) *result {
 }
 
 // hearMirror keeps what a keeper said, for as long as the generation lasts.
-func (k *knowledge) hearMirror(asked *fleet.Cluster, t fleet.MirrorTestimony) {
+func (k *knowledge) hearMirror(asked *fleet.Cluster, t fleet.MirrorTestimony, now time.Time) {
 	g, m := asked.Generation, asked.Mirror(t.ID)
 	if k.mirrorsIn < g || k.mirrors == nil {
 		k.mirrors, k.mirrorsIn, k.early = map[fleet.MirrorID]fleet.MirrorTestimony{}, g, map[fleet.MirrorID]bool{}
+		k.mirrorsAt = map[fleet.MirrorID]time.Time{}
 	}
 	// A read that was overtaken by the seal says nothing new.
 	if k.mirrorsIn == g && (t.Sealed || t.Fault != nil || !k.mirrors[t.ID].Sealed) {
-		k.mirrors[t.ID] = t
+		k.mirrors[t.ID], k.mirrorsAt[t.ID] = t, now
 		k.early[t.ID] = m != nil && m.State == fleet.Attaching && asked.Phase != fleet.Closing && t.Fault != nil && t.Fault.Reason == fleet.Empty
 	}
 }
@@ -115,6 +120,18 @@ func (k *knowledge) forgetTestimony(c *fleet.Cluster) {
 		m := c.Mirror(id)
 		return m == nil || m.State != fleet.Discarded && m.Of.Generation() == c.Generation // no other takes a save
 	})
+}
+
+// forgetFailedReads has each copy that gave a fault or no answer asked again, and waited for. No step is taken while
+// an opening waits for the backup store, so that time says nothing of them.
+func (k *knowledge) forgetFailedReads() {
+	for _, found := range k.results {
+		if found.testimony != nil && found.testimony.Fault != nil {
+			found.testimony = nil
+		}
+	}
+	maps.DeleteFunc(k.mirrors, func(_ fleet.MirrorID, t fleet.MirrorTestimony) bool { return t.Fault != nil })
+	k.memory = k.memory.WithoutWaitsForCopies()
 }
 
 // known returns what the scheduler and the reconciler's own steps have shown of each volume.
@@ -170,5 +187,6 @@ func (r *Reconciler) complete(seen *plan.Observation, found fleet.Floors) {
 	r.view.Surround(seen)
 	seen.AwaitsBase, seen.Archiving, seen.Outage = r.view.AwaitsBase(c), r.view.Archiving(c), detect.Outage(*c, r.now, r.view.Sighting)
 	seen.Now, seen.Floors, seen.Mirrors = r.now, r.view.Floors(c.UID), r.heardOfMirrors(c)
+	seen.MirrorsAt = maps.Clone(r.mirrorsAt)
 	seen.Floors.Merge(found)
 }

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"errors"
+	"reflect"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -11,6 +12,9 @@ import (
 // maxLook is how far a look can outlast its time-outs and still be acted on. The operator itself
 // may have been paused in the middle of it.
 const maxLook = 4 * time.Second
+
+// maxOpeningDelay is how long after its look an override's opening may still be written. A majority may return in any wait (rule 10).
+const maxOpeningDelay = 500 * time.Millisecond
 
 // pass looks, decides and acts once. It ends with endPass.
 func (r *Reconciler) pass(urgent bool) {
@@ -120,10 +124,43 @@ func (r *Reconciler) act(d *decision) {
 	case d.Record == nil:
 		r.unopened = nil
 		r.takeSteps(d, pause)
+	case d.Record.OpensOverride(was.Cluster):
+		r.openOverride(d, pause)
 	default:
 		next := &Record{*d.Record, was.Version}
 		r.tellStore(next, func() { r.write(d, next, pause) })
 	}
+}
+
+// openOverride writes an override's opening, or looks again if the backup store has held it up. The store is told once
+// for each generation, so one that is always slow can't keep the cluster shut.
+func (r *Reconciler) openOverride(d *decision, pause time.Duration) {
+	next, refused := &Record{*d.Record, r.record.Version}, r.unopened != nil
+	late := func() bool { return r.now.Sub(d.seen.Now) > maxOpeningDelay }
+	switch {
+	case r.told == nil || r.told.Opened != next.Opened || !reflect.DeepEqual(r.told.Origin, next.Origin):
+		r.tellStore(next, func() {
+			if refused || late() {
+				r.told = next
+				r.forgetFailedReads()
+				r.lookAgain(d)
+			} else {
+				r.write(d, next, pause)
+			}
+		})
+	case late():
+		r.lookAgain(d)
+	default:
+		r.told = nil // a ledger that refuses the write may have been rebuilt
+		r.write(d, next, pause)
+	}
+}
+
+// lookAgain drops a decision, and goes on with a full look.
+func (r *Reconciler) lookAgain(d *decision) {
+	r.trail, r.doubtful = trail{}, true
+	r.settle()
+	r.lookAndDecide(d.thorough)
 }
 
 // tellStore has the backup store take a record before it opens an override's generation (rule 16). It is told of the end

@@ -170,10 +170,10 @@ func (r *Reconciler) keepFinding(j *job, found Reply) reply {
 		kept.testimony, kept.testifiedAt, kept.testifiedIn, kept.thorough = found.Testimony, r.now, c.Generation, s.Testify.Thorough
 		return testified(found.Testimony)
 	case s.TestifyMirror != nil:
-		r.hearMirror(c, *found.Mirror)
+		r.hearMirror(c, *found.Mirror, r.now)
 		return func(*plan.Observation) {}
 	case s.DeleteMirror != "":
-		r.hearMirror(c, fleet.MirrorTestimony{ID: s.DeleteMirror, Machine: s.Machine, Fault: fleet.Refuse(fleet.Empty, "it was deleted")})
+		r.hearMirror(c, fleet.MirrorTestimony{ID: s.DeleteMirror, Machine: s.Machine, Fault: fleet.Refuse(fleet.Empty, "it was deleted")}, r.now)
 	case s.NoteMirrors != nil && found.Member != nil:
 		return runsAs(s.NoteMirrors.Identity, s.NoteMirrors.Notes, *found.Member)
 	case s.Carry != nil:

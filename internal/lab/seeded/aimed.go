@@ -15,6 +15,8 @@ var aimed = slices.Concat(oldLedgers, leaseBlows, returns, stalls, rarities, pol
 	{"lease arrives after an override", once(lateLease)},
 	{"majority returns after an override's decision", once(returnLate)},
 	{"mirrors return after an override's decision", returnMirrorsLate},
+	{"majority returns while the store is slow", once(returnDuringStall)},
+	{"mirrors can be read after an override's decision", readMirrorsLate},
 	{"second override meets a returning majority", once(overrideTwice)},
 	{"majority wakes under hung agents", once(wakeUnderHungAgents)},
 	{"every voter hidden", once(hideVoters)},

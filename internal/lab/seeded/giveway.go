@@ -3,6 +3,7 @@ package seeded
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -97,6 +98,9 @@ func (w *world) gaveWay(p *pass) {
 		const what = "an override that stood"
 		return w.afterForgetting(what) || w.excused(what+" through a disturbed look", w.net.lossy+w.net.chaotic > 0 || w.disturbed >= p.began)
 	}
+	if p.heldUp > time.Second {
+		w.breach("an override gives way until it opens", "nothing was looked at in the %v before it opened", p.heldUp)
+	}
 	var sound []fleet.MemberID
 	var freshest *entry
 	for _, m := range was.Members {
@@ -127,7 +131,7 @@ func (w *world) gaveWay(p *pass) {
 	}
 }
 
-// mirroredWhole returns the members whose mirrors the pass has read, and that lead from the archive's end to the last commit.
+// mirroredWhole returns the members whose mirrors the pass has read or could have, and that lead from the archive's end to the last commit.
 // It returns none if the override followed a recovery that failed.
 func (w *world) mirroredWhole(p *pass, was fleet.Cluster) (members []fleet.MemberID) {
 	archive, tip := w.furthest(), w.truth.tips[was.Opened]
@@ -136,7 +140,8 @@ func (w *world) mirroredWhole(p *pass, was fleet.Cluster) (members []fleet.Membe
 	}
 	for _, m := range was.InForce(was.Opened) {
 		t, k := p.Mirrors[m.ID], w.machine(m.Keeper).keeps(m.ID)
-		read := t.Sealed && t.Fault == nil && !p.Machines[m.Keeper].Silent
+		readable := t.Fault != nil && k != nil && k.readableAt != 0 && p.began-k.readableAt > 2*time.Second
+		read := (t.Sealed && t.Fault == nil || readable) && !p.Machines[m.Keeper].Silent
 		if read && k != nil && !k.damaged && k.undone == nil && k.state.Log.Has(archive.Last) && k.state.Log.Has(tip.Position) {
 			members = append(members, m.Of.Member)
 		}
@@ -169,6 +174,31 @@ func returnLate(w *world, leader *process) {
 	w.at(pick(w, []string{"certified", "swapped", "booted", "changed"}), func() {
 		all(mends[:1+w.rand.IntN(len(mends))]...)()
 	})
+}
+
+// returnDuringStall makes the store slow for good. A hidden majority may return while an override waits for it.
+func returnDuringStall(w *world, leader *process) {
+	machines := w.withFollowers(leader)
+	w.courtOverride()
+	w.storeTakes = w.between(2*time.Second, 15*time.Second)
+	if mend := w.lasting("the partition", w.sever(machines, w.disksOn(machines))); w.chance(0.7) {
+		w.at("held up", mend)
+	}
+}
+
+// readMirrorsLate destroys every volume while no mirror can be read, which lasts until an override has been decided.
+func readMirrorsLate(w *world, at aim) bool {
+	if w.calmHeldUntil != 0 || w.backup == nil && w.mix.backups || !loseEveryVolume(w, at) {
+		return false
+	}
+	w.calmHeldUntil, w.mix.hasty = w.now+3*w.mix.lease+20*time.Second, true
+	for _, m := range w.machines {
+		for _, k := range m.kept {
+			k.readableAt = math.MaxInt64
+			w.at("certified", w.lasting("the mirror's fault", func() { k.readableAt = w.now }))
+		}
+	}
+	return true
 }
 
 // wakeUnderHungAgents brings a hidden majority back while an override waits for its leases. Only its members answer.

@@ -33,6 +33,8 @@ type kept struct {
 	ended bool
 	conn  *connection
 	heard time.Duration
+	// readableAt is when its files can be opened again, if they could not.
+	readableAt time.Duration
 }
 
 // reopenKeeper forgets all that is not on the disk.
@@ -162,6 +164,10 @@ func (m *machine) testifyMirror(id fleet.MirrorID, seal bool) fleet.MirrorTestim
 		k.end()
 	}
 	if k == nil || k.last == nil {
+		return t
+	}
+	if m.w.now < k.readableAt {
+		t.Fault = fleet.Refuse(fleet.Unchecked, "its files can't be opened")
 		return t
 	}
 	k.sealed = k.ended

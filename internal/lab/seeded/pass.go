@@ -22,6 +22,8 @@ type pass struct {
 	witnessed map[fleet.VolumeID]*witnessed
 	// mirrors has what each really held when it testified.
 	mirrors map[fleet.MirrorID]mirrorFiles
+	// heldUp is how long a slow store kept its record from the ledger.
+	heldUp time.Duration
 }
 
 // outset is what was true when a pass began.

@@ -67,6 +67,9 @@ type world struct {
 	tenantLeases tenantLeases
 	fences
 
+	// storeTakes is how long the store takes over a record, if it is slow.
+	storeTakes time.Duration
+
 	// blows are those that episodes draw from.
 	blows []fault
 	// traps are faults, and ends of pauses, that wait for a step.

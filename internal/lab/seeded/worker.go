@@ -122,7 +122,11 @@ func (k *worker) callStore(effect reconcile.Effect) bool {
 			return e.Answer(reconcile.None{}, nil)
 		})
 	case reconcile.TellStore:
-		k.later(w.latency(), func() reconcile.Event { return e.Answer(reconcile.None{}, w.tellStore(e)) })
+		k.pass.heldUp = w.storeTakes
+		if w.storeTakes > 0 {
+			w.reached("held up", nil, o)
+		}
+		k.later(w.latency()+w.storeTakes, func() reconcile.Event { return e.Answer(reconcile.None{}, w.tellStore(e)) })
 	case reconcile.FindBackup:
 		k.later(0, func() reconcile.Event { return e.Answer(w.newestBackup(e.Cluster.UID), nil) })
 	case reconcile.FindArchive:

@@ -20,7 +20,7 @@ import (
 const (
 	// beganInfix and a generation name the record with which a history opened. That names the history's base.
 	beganInfix = ".began-"
-	// specSuffix names the record as of its last change of spec. It must not replace the one that rule 16 rests on.
+	// specSuffix names the record as of its last change of spec, or lapse. It must not replace the one that rule 16 rests on.
 	specSuffix = ".spec"
 	// succeedsName says whose place the cluster was to take, and how far that one had come.
 	succeedsName = ".succeeds-%x-%x-of-%s"
@@ -66,7 +66,7 @@ func (s *Store) Accepted(ctx context.Context, c Cluster) (fleet.ClusterUID, erro
 // Account is what the store has been told of a cluster.
 type Account struct {
 	Cluster
-	// Records has each copy that is sound, the oldest first.
+	// Records has each copy that is sound and not void, the oldest first.
 	Records []fleet.RecordCopy
 	// Deleted is when the store heard of its deletion, or zero.
 	Deleted time.Time
@@ -117,6 +117,7 @@ func (s *Store) Account(ctx context.Context, c Cluster) (_ Account, unread error
 			a.hasBeginning = a.hasBeginning || strings.HasPrefix(suffix, beganInfix) && len(found.Record.Openings) <= 1
 		}
 	}
+	a.Records = withoutLapsed(a.Records)
 	slices.SortStableFunc(a.Records, func(x, y fleet.RecordCopy) int {
 		return cmp.Or(cmp.Compare(x.Version, y.Version), cmp.Compare(x.Record.Opened, y.Record.Opened))
 	})

@@ -110,6 +110,9 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 		if h.Copy, err = s.lastCopy(ctx, h.Cluster, objects); err != nil {
 			return nil, err
 		}
+		if h.Copy, err = s.unlessLapsed(ctx, h.Cluster, objects, h.Copy); err != nil {
+			return nil, err
+		}
 		if h.Newest, err = s.Newest(ctx, h.Cluster); err != nil {
 			if h.unread = objects.highestIndex(h.Cluster); h.Copy == nil || !h.Copy.Record.Deleting || h.unread == 0 {
 				return nil, err

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -17,9 +18,12 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// unchecked is where a directory lies while its owner is read. Nothing in there is ever deleted.
+// uncheckedPrefix stands in for a directory, which a full disk could not make.
+const uncheckedPrefix = "unchecked-"
+
+// unchecked is where a directory lies while its owner is read. It is never deleted there.
 func (d *Disks) unchecked(id fleet.VolumeID) string {
-	return filepath.Join(string(d.dir), "unchecked", string(id))
+	return filepath.Join(string(d.dir), uncheckedPrefix+string(id))
 }
 
 // drop takes the directory away in one step. The agent then kills any member that still runs on it.
@@ -75,12 +79,11 @@ func (d *Disks) moveIfOwned(order message.VolumeRef, to string) error {
 
 // putBackUnchecked undoes the deletions that a crash cut short.
 func (d *Disks) putBackUnchecked() error {
-	if err := os.MkdirAll(d.unchecked(""), 0o700); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(d.unchecked(""))
+	entries, err := os.ReadDir(string(d.dir))
 	for _, entry := range entries {
-		d.putBack(fleet.VolumeID(entry.Name()))
+		if id, taken := strings.CutPrefix(entry.Name(), uncheckedPrefix); taken {
+			d.putBack(fleet.VolumeID(id))
+		}
 	}
 	return err
 }

@@ -6,8 +6,10 @@
 
 **Cause.** Before a grant that replaces a permission, each member puts the role's permissions in another order, even if etcd then denies the grant. We believed that the order changes nobody's rights. It does for such a range, since etcd's answer depends on the shape of its interval tree. etcd builds that tree again only after a grant that succeeds, or at a start. So two members with the same rows had different trees.
 
-**Fix.** Whenever that change is made with no help from etcd, etcd reads the rights again: in a member, and where a log is applied outside one. Leaving the row alone would have been plainer, but members of ddde32ba change it, so a mixed cluster's sums would differ. etcd's `Recover` does the reading too, but it writes a field that calls read with no lock.
+**A fix that was undone.** We first had etcd read the rights again after a denied grant. A second model tester showed that this made a new member disagree with those of ddde32ba, with no restart at all. It would also have changed how their logs replay. Leaving the row alone is no better, since they change it, and the sums would differ.
 
-**Limit.** A running member of an earlier release still keeps its old tree.
+**Fix.** A member turns such a range into an empty one before it proposes the transaction. That has the same keys, and etcd's verdict on it does not depend on the tree. Nothing changes in how an entry is applied.
+
+**Limit.** A member of an earlier release still proposes such a range as it is.
 
 **Test.** `member` `TestAfterADeniedGrantAMemberJudgesAsOneThatHasRestarted` failed before the fix. The tester's script now passes.

@@ -7,13 +7,10 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
-	"go.etcd.io/etcd/server/v3/auth"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-
-	"requorum/internal/node/etcdhooks"
 )
 
 // etcd compares a grant only with the first of the role's permissions that has the same first key, and otherwise keeps the old
@@ -54,8 +51,7 @@ func LeavesOldRights(held []*authpb.Permission, granted *authpb.Permission) bool
 }
 
 // Replacement returns the change that must come before a marked grant is applied, and nil for any other request. It joins the role's
-// permissions on that range and puts them where etcd looks. That changes nobody's rights, so the grant may be denied or applied again.
-// But etcd's verdict on a range that ends before it begins depends on their order, so it must then read them again.
+// permissions on that range and puts them where etcd looks. That changes nobody's rights to a key, so the grant may be denied or applied again.
 func Replacement(r *pb.InternalRaftRequest) func(backend.UnsafeReadWriter) {
 	if !IsReplacing(r) {
 		return nil
@@ -65,14 +61,13 @@ func Replacement(r *pb.InternalRaftRequest) func(backend.UnsafeReadWriter) {
 }
 
 // ReadyReplacement makes that change by itself, in a database that nobody compares meanwhile.
-func ReadyReplacement(be backend.Backend, users auth.AuthStore, r *pb.InternalRaftRequest) {
+func ReadyReplacement(be backend.Backend, r *pb.InternalRaftRequest) {
 	if change := Replacement(r); change != nil {
 		tx := be.BatchTx()
 		tx.LockOutsideApply()
 		change(tx)
 		tx.Unlock()
 		be.ForceCommit() // as etcd does after each change of a role
-		etcdhooks.RereadRights(users, be)
 	}
 }
 

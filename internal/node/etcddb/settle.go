@@ -349,7 +349,7 @@ func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 			return nil
 		}
 		NoteAuthSince(be, users, r)
-		ReadyReplacement(be, users, r)
+		ReadyReplacement(be, r)
 		if fatal.Entry(r, kv, lessor) == nil {
 			result, _ := apply.Apply(lg, &raftpb.Entry{Data: e.Payload}, applier, nobody, membership.ApplyBoth)
 			if s.doubts(e.Index) {

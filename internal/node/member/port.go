@@ -83,9 +83,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 		n.sums.Backend().WithEntry(etcddb.Replacement(r))
 		return nil
 	}, func(r *pb.InternalRaftRequest) {
-		if n.sums.Backend().EndEntry() {
-			etcdhooks.RereadRights(n.AuthStore(), n.sums.Backend())
-		}
+		n.sums.Backend().EndEntry()
 		if err := n.orphans.Adopt(r, n.KV(), leases); err != nil {
 			n.sums.Fail(err)
 		}

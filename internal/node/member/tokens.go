@@ -139,7 +139,7 @@ func (m *member) inAfterWait(ctx context.Context) context.Context {
 
 // withLogin runs behind the gate, so a read has had its round, and a write has not.
 func (m *member) withLogin(handler grpc.UnaryHandler) grpc.UnaryHandler {
-	handler = m.outsideLeaseWait(m.withinLeaseBound(m.withinQuota(m.replacingPermission(m.outsideInstalls(handler)))))
+	handler = m.outsideLeaseWait(m.withinLeaseBound(m.withinQuota(m.replacingPermission(m.outsideInstalls(withNoBackwardRange(handler))))))
 	return func(ctx context.Context, req any) (any, error) {
 		t, _ := tokenOf(ctx)
 		if user, ready := m.judgedByRevision(ctx, req); ready {

@@ -195,14 +195,13 @@ type batchTx struct {
 // Under a lock of its own it would be marked, and might be committed, as the state of the entry before.
 func (b *Backend) WithEntry(change func(backend.UnsafeReadWriter)) { b.batch.first = change }
 
-// EndEntry makes that change if etcd took no lock, as for a request that it denies, and reports whether it had to.
-func (b *Backend) EndEntry() (made bool) {
-	if made = b.batch.first != nil; made {
+// EndEntry makes that change if etcd took no lock, as for a request that it denies.
+func (b *Backend) EndEntry() {
+	if b.batch.first != nil {
 		b.batch.LockInsideApply()
 		b.batch.Unlock()
 		b.ForceCommit()
 	}
-	return made
 }
 
 func (t *batchTx) LockInsideApply() {

@@ -13,6 +13,8 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
+	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/fatal"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
 )
@@ -23,6 +25,9 @@ var (
 	markQuestion = raftpb.MsgStorageAppend
 	markAnswer   = raftpb.MsgStorageAppendResp
 )
+
+// vetEntry is replaced by tests, to make a copy skip a write.
+var vetEntry = fatal.Entry
 
 var errUnmatched = errors.New("no other voter has shown that it has the same data as this member")
 
@@ -50,6 +55,21 @@ func leaveToken(in chan<- struct{}) {
 	}
 }
 
+// noteAttempt comes before anything can refuse an entry, since the other copies may not refuse it.
+func (n *node) noteAttempt(r *pb.InternalRaftRequest) {
+	if !keepsMark(r) {
+		entry, _ := etcdhooks.ConsistentIndex(n.EtcdServer).ConsistentApplyingIndex()
+		n.sums.Backend().Attempt(fleet.Index(entry))
+	}
+}
+
+// keepsMark is true of the kinds of entry that change no copy's mark. A barrier is one, so reads alone cause no questions.
+func keepsMark(r *pb.InternalRaftRequest) bool {
+	return r.Alarm != nil || r.Range != nil || r.LeaseCheckpoint != nil || r.Authenticate != nil || r.AuthStatus != nil ||
+		r.AuthUserGet != nil || r.AuthUserList != nil || r.AuthRoleGet != nil || r.AuthRoleList != nil ||
+		r.ClusterMemberAttrSet != nil || r.ClusterVersionSet != nil
+}
+
 // AwaitMatch returns once another voter has had all that a reply can show, or there is no other.
 func (n *node) AwaitMatch(ctx context.Context, reply any) error {
 	var db *sums.Backend
@@ -63,7 +83,7 @@ func (n *node) AwaitMatch(ctx context.Context, reply any) error {
 			db = current
 			shown, _ = db.LastChange()
 		}
-		if matched := db.Matched(); shown <= matched.Change || revision > 0 && revision <= matched.Revision || len(n.port.matcher.member.otherVoters()) == 0 {
+		if matched := db.Matched(); matched.Covers(shown) || revision > 0 && revision <= matched.Revision || len(n.port.matcher.member.otherVoters()) == 0 {
 			return nil
 		} else if n.Barred() {
 			return gate.ErrBarred
@@ -97,7 +117,7 @@ func (x *matcher) askVoters(life context.Context) {
 	defer cancel()
 	db := m.node.sums.Backend()
 	change, entry := db.LastChange()
-	if change <= db.Matched().Change || m.node.awaitApplied(ctx, entry) != nil {
+	if db.Matched().Covers(change) || m.node.awaitApplied(ctx, entry) != nil {
 		return
 	}
 	if _, later := db.LastChange(); later <= fleet.Index(m.node.AppliedIndex()) { // the rest of its batch
@@ -188,7 +208,7 @@ func (x *matcher) call(life context.Context, voter fleet.MemberID) {
 	brief, cancel := context.WithTimeout(life, askAgain)
 	defer cancel()
 	_ = pace.Poll(brief, func() (bool, error) { // or it is called again
-		if change > db.Matched().Change {
+		if !db.Matched().Covers(change) {
 			theirs, err := x.member.sampleOf(life, voter)
 			if err != nil {
 				<-brief.Done() // a dead voter is not dialled for each write
@@ -196,7 +216,7 @@ func (x *matcher) call(life context.Context, voter fleet.MemberID) {
 			}
 			x.match(theirs.Mark, theirs.Keys)
 		}
-		return change <= db.Matched().Change, nil
+		return db.Matched().Covers(change), nil
 	})
 }
 

@@ -7,19 +7,86 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/auth"
+	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/fatal"
 )
 
 // unasked is set in the environment of a member that ignores its peers' questions for marks, as an earlier release does. They ignore its own.
 const unasked = "TEST_UNASKED"
 
+// skipping is set in the environment of a member that denies a transaction which compares the key "denied", and fails a compare of "failed".
+const skipping = "TEST_SKIPPING"
+
+func vetAndSkip(r *pb.InternalRaftRequest, kv mvcc.KV, leases lease.Lessor) error {
+	for _, compare := range r.GetTxn().GetCompare() {
+		switch string(compare.Key) {
+		case "denied":
+			return auth.ErrPermissionDenied
+		case "failed":
+			compare.Result = pb.Compare_NOT_EQUAL
+		}
+	}
+	return fatal.Entry(r, kv, leases)
+}
+
 func init() {
+	if os.Getenv(skipping) != "" {
+		vetEntry = vetAndSkip
+	}
 	if os.Getenv(unasked) != "" {
 		markQuestion = raftpb.MsgStorageApply
+	}
+}
+
+func TestACopyThatSkipsAWriteAnswersNobody(t *testing.T) {
+	t.Parallel()
+	for name, tc := range map[string]struct {
+		key           string
+		wrong, writer int
+	}{
+		"a follower denies it":             {"denied", 2, 0},
+		"the leader fails its compare":     {"failed", 0, 1},
+		"its own member denies it":         {"denied", 0, 0},
+		"its own member fails its compare": {"failed", 2, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			members := []*process{c.create(fleet.AsSource), c.create(fleet.AsEmpty), c.create(fleet.AsEmpty)}
+			wrong := members[tc.wrong].runWith(skipping)
+			for _, p := range members {
+				if p != wrong {
+					p.run()
+				}
+			}
+			serve(time.Hour, members[0], members[0].join(members[1]), members[0].join(members[2]))
+			c.put(wrong.client(), "k", "old")
+
+			kv := pb.NewKVClient(members[tc.writer].dial(c.tenant))
+			write := &pb.TxnRequest{
+				Compare: []*pb.Compare{{Key: []byte(tc.key), TargetUnion: &pb.Compare_Version{}}},
+				Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("k"), Value: []byte("new")}}}},
+			}
+			for deadline := time.Now().Add(soon); !wrong.state().Corrupt; {
+				require.True(t, time.Now().Before(deadline), "the alarm is not raised")
+				reply, err := kv.Txn(c.context(), write)
+				require.NotEqual(t, codes.PermissionDenied, status.Code(err), "it denies a write that took effect")
+				if err == nil {
+					require.True(t, reply.Succeeded, "it fails a write that took effect")
+					require.False(t, wrong.answersWith("k", "old"), "it answers without an acknowledged write")
+				}
+			}
+		})
 	}
 }
 
@@ -46,6 +113,7 @@ func TestRepliesAreMatchedByAVoterOfAnEarlierRelease(t *testing.T) {
 		return errOf(client.Compact(c.context(), last.Header.Revision))
 	})
 	revision := c.put(client, "k", "v")
+	eventually(t, func() error { return errOf(client.Delete(c.context(), "absent")) })
 	require.Equal(t, "v", c.get(client, "k"))
 	require.NotEmpty(t, (<-client.Watch(c.context(), "k", clientv3.WithRev(revision))).Events)
 }

@@ -14,7 +14,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
-	"requorum/internal/node/fatal"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/wire/rpc"
 )
@@ -67,6 +66,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 	leases := *etcdhooks.Lessor(n.EtcdServer)
 	n.kept.Store(n.Cfg.SnapshotCatchUpEntries)
 	etcdhooks.VetEntries(n.EtcdServer, func(r *pb.InternalRaftRequest) error {
+		n.noteAttempt(r)
 		if kept := n.kept.Load(); kept > n.Cfg.SnapshotCatchUpEntries {
 			n.Cfg.SnapshotCatchUpEntries = kept // which the applier reads at each compaction, with no lock
 		}
@@ -77,7 +77,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 			return err
 		}
 		etcddb.NoteAuthSince(n.sums.Backend(), n.AuthStore(), r)
-		if err := fatal.Entry(r, n.KV(), leases); err != nil {
+		if err := vetEntry(r, n.KV(), leases); err != nil {
 			return err
 		}
 		n.sums.Backend().WithEntry(etcddb.Replacement(r))

@@ -40,7 +40,7 @@ func (t *Table) mark(at fleet.Index) {
 	if n := len(t.marks); n > 0 && t.marks[n-1].State == m.State && t.marks[n-1].History == m.History {
 		return
 	} else if n == keptMarks+keptMarks/4 {
-		t.marks, t.forgotten = slices.Delete(t.marks, 0, n-keptMarks), t.forgotten+Change(n-keptMarks)
+		t.marks, t.forgotten = slices.Delete(t.marks, 0, n-keptMarks), t.forgotten+n-keptMarks
 	}
 	t.marks = append(t.marks, m)
 }

@@ -2,12 +2,20 @@ package sums
 
 import "requorum/internal/core/fleet"
 
-// Change numbers a table's marks from 1. It means nothing to another table.
-type Change uint64
+// Change is a point in a table's life. It means nothing to another table.
+type Change struct {
+	// mark numbers the table's marks from 1.
+	mark int
+	// attempt is the last entry that could have written. A copy that wrongly skips a write makes no mark for it.
+	attempt fleet.Index
+}
+
+// Covers reports whether c is no earlier than other.
+func (c Change) Covers(other Change) bool { return c.mark >= other.mark && c.attempt >= other.attempt }
 
 // Matched is the last state of a copy that another has been seen to have too.
 type Matched struct {
-	Change   Change
+	Change
 	Revision fleet.Revision
 }
 
@@ -18,16 +26,24 @@ func (t *Table) Matched() Matched {
 	return t.matched
 }
 
+// Attempt counts an entry as a change, whether or not it turns out to change this copy.
+func (t *Table) Attempt(entry fleet.Index) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.attempt = entry
+}
+
 // LastChange covers all that has been read so far, and comes with its entry. It may have no mark yet, since
 // etcd gives watchers a write's events before that write ends.
 func (b *Backend) LastChange() (Change, fleet.Index) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	change, last := b.forgotten+Change(len(b.marks)), b.marks[len(b.marks)-1]
+	change, last := Change{b.forgotten + len(b.marks), b.attempt}, b.marks[len(b.marks)-1]
 	if last.History != b.digest.History {
-		return change + 1, fleet.Index(b.applying())
+		change.mark++
+		last.Index = fleet.Index(b.applying())
 	}
-	return change, last.Index
+	return change, max(last.Index, b.attempt)
 }
 
 // Match takes another copy's mark, and reports whether this one had the same at that entry. Copies that were adopted at
@@ -44,8 +60,9 @@ func (t *Table) Match(theirs Mark, keys *KeySum) bool {
 	if !ok || ours.Differs(theirs) || ours != theirs && !sameKeys {
 		return false
 	}
-	if change := t.forgotten + Change(t.marks.through(theirs.Index)); change > t.matched.Change {
-		t.matched = Matched{change, ours.Revision}
+	if mark := t.forgotten + t.marks.through(theirs.Index); mark > t.matched.mark {
+		t.matched.mark, t.matched.Revision = mark, ours.Revision
 	}
+	t.matched.attempt = max(t.matched.attempt, min(t.attempt, theirs.Index))
 	return true
 }

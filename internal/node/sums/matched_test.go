@@ -33,7 +33,7 @@ func (a applier) apply(value string) Mark {
 
 func (a applier) allMatched() bool {
 	last, _ := a.LastChange()
-	return last <= a.Matched().Change
+	return a.Matched().Covers(last)
 }
 
 func TestOnlyAnEqualMarkMatchesAChange(t *testing.T) {
@@ -58,6 +58,31 @@ func TestOnlyAnEqualMarkMatchesAChange(t *testing.T) {
 	require.False(t, own.Match(other.apply("v"), nil))
 	require.False(t, own.allMatched())
 	require.Equal(t, theirs.Revision, own.Matched().Revision)
+}
+
+func TestAWriteThatChangesNothingNeedsOneMatch(t *testing.T) {
+	own, other := newApplier(t), newApplier(t)
+	skip := func() fleet.Index {
+		own.store.index++
+		own.Attempt(fleet.Index(own.store.index))
+		_, entry := own.LastChange()
+		require.EqualValues(t, own.store.index, entry)
+		return entry
+	}
+	own.apply("v")
+	before := other.apply("v")
+	entry := skip()
+	require.True(t, own.Match(before, nil))
+	require.False(t, own.allMatched(), "the mark of an earlier entry says nothing of this one")
+
+	other.store.index++
+	alike, _ := other.MarkAt(entry)
+	require.True(t, own.Match(alike, nil))
+	require.True(t, own.allMatched())
+
+	skip()
+	require.False(t, own.Match(other.apply("new"), nil))
+	require.False(t, own.allMatched())
 }
 
 func TestCopiesWithNoHistoryInCommonMatchByTheirKeys(t *testing.T) {

@@ -36,8 +36,10 @@ type Table struct {
 	earlier map[rowName][]checksum
 	marks   marks
 	// forgotten counts the marks that came before those.
-	forgotten Change
-	matched   Matched
+	forgotten int
+	// attempt is the last entry that could have written.
+	attempt fleet.Index
+	matched Matched
 	// leases sums the leases' IDs. Their rows may differ between copies that stock etcd wrote: one entry can
 	// save the time left on many, and if it crashes part of the way through it does not do the rest.
 	leases uint64

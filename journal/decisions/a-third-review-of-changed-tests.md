@@ -1,6 +1,6 @@
 # A third review of changed tests
 
-A model that wrote none of the changes from fa634de9 to 23732908 read them, and ran none of their tests.
+A model that wrote none of the changes from fa634de9 to 180f6ada read them, and ran none of their tests.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -17,6 +17,7 @@ A model that wrote none of the changes from fa634de9 to 23732908 read them, and 
 | TestARescuedReplicaTakesNothingFromALedgerThatWorks | The refusal may be singular. | As strict. It still must seal nothing. |
 | The ledger bed, the rescue's `Sync`, `serve`, bulk loads, `contentsNow` and `oldCluster.kill` | Retries are gone, or only in set-up. | Stricter. |
 | A wrong copy, old members after a cutover, a late mirror's tail, and a store that is ahead | Expected failures are plain tests. | Stricter. |
+| Tests of matched replies, and of a crash before a deletion's check | They have new cases, and a new path. | As strict or stricter. |
 | Mocks, fixtures, `undoInPowerCut`, and expected steps | They follow new calls. | As strict. |
 
 ## What could fail on a starved host

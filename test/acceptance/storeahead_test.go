@@ -91,6 +91,7 @@ func TestACopyThatClaimsTheStoreWaitsForAChoiceOfHistory(t *testing.T) {
 			h.put(h.members(), "copy")
 
 			h.run("store", "claim", "--reason", "the original is gone")
+			require.True(t, report[access.Explanation](t, h.user, "explain", "shop").Record.BehindStore(), "the claim returned before the comparison")
 			h.await(message.Blocked, 1)
 			choose(h)
 			h.await(message.Healthy, 2)

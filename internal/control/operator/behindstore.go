@@ -17,6 +17,7 @@ const (
 	// A cluster whose archive is late is compared with the store at once, and then every storeCheckAgain.
 	storeCheckEvery, storeCheckAgain = time.Second, 15 * time.Second
 	storeChecksAtOnce                = 16
+	claimCheckTimeout                = 20 * time.Second
 )
 
 // compareWithStore blocks the owned clusters that lack what the backup store has, and frees those that no longer do.
@@ -38,15 +39,30 @@ func (o *Operator) compareWithStore(ctx context.Context) {
 			return
 		}
 		compared = late
-		var all errgroup.Group
-		all.SetLimit(storeChecksAtOnce)
-		for _, name := range due {
-			all.Go(func() error { return o.compareOneWithStore(ctx, name) })
-		}
-		if err := all.Wait(); err != nil {
-			slog.Debug("a cluster could not be compared with the backup store", "error", err)
-		}
+		o.compareEachWithStore(ctx, due)
 	})
+}
+
+// compareAllWithStore is for a store that was just claimed. A cluster that it misses is compared once its archive is late.
+func (o *Operator) compareAllWithStore(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, claimCheckTimeout)
+	defer cancel()
+	var names []fleet.ClusterName
+	for r := range o.store.Each {
+		names = append(names, r.Spec.Name)
+	}
+	o.compareEachWithStore(ctx, names)
+}
+
+func (o *Operator) compareEachWithStore(ctx context.Context, names []fleet.ClusterName) {
+	var all errgroup.Group
+	all.SetLimit(storeChecksAtOnce)
+	for _, name := range names {
+		all.Go(func() error { return o.compareOneWithStore(ctx, name) })
+	}
+	if err := all.Wait(); err != nil {
+		slog.Debug("a cluster could not be compared with the backup store", "error", err)
+	}
 }
 
 func (o *Operator) ownsStore(ctx context.Context) bool {

@@ -140,5 +140,6 @@ func (o *Operator) claimStore(ctx context.Context, reason string) (none rpc.None
 		return none, err
 	}
 	o.store.ListChange(ctx, "", "claimed the backup store: "+reason)
+	o.compareAllWithStore(ctx)
 	return none, nil
 }

@@ -148,7 +148,7 @@ func (g *globals) showConclusion(w io.Writer, a message.Assessment) {
 		fmt.Fprintf(w, "Once that fleet is off for good:\n  %s\n", g.command("%s", a.Record.RestoreArguments()))
 	}
 	if a.Record.Unproved != nil && a.Summary.State == message.Degraded {
-		fmt.Fprintln(w, "It still serves, but only until its permission to serve runs out.")
+		fmt.Fprintln(w, "It still serves, but only while all of its voters are in touch to renew its permission to serve.")
 	}
 	if a.LeaseWait > 0 {
 		fmt.Fprintf(w, "Leases and locks are refused for up to %s more, until every lease from before the override has ended.\n", a.LeaseWait)

@@ -114,7 +114,7 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 		fmt.Fprintf(w, "THE UPGRADE HAS STOPPED: a member of %s did not come back on the new release. Next: %s\n", firstFew(s.FailedUpgrades, namesShown), g.command("explain %s", s.FailedUpgrades[0]))
 	}
 	if len(s.Unproved) > 0 {
-		fmt.Fprintf(w, "UNPROVED, so serving only until their permission to serve runs out: %s. Next: %s\n", firstFew(s.Unproved, namesShown), g.command("plan %s", s.Unproved[0]))
+		fmt.Fprintf(w, "UNPROVED, so serving only while all of their voters are in touch: %s. Next: %s\n", firstFew(s.Unproved, namesShown), g.command("plan %s", s.Unproved[0]))
 	}
 	if len(s.NoSpace) > 0 {
 		fmt.Fprintf(w, "OVER QUOTA or out of disk, and refusing puts: %s. Next: %s\n", firstFew(s.NoSpace, namesShown), g.command("explain %s", s.NoSpace[0]))

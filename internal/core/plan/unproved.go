@@ -168,9 +168,9 @@ func (p *planner) unproved() {
 }
 
 // sealInDoubt is the generation to seal while the record is unproved, or zero. Voters that are all in touch renew each
-// other's leases, so only a seal stops a cluster that the store speaks against.
+// other's leases, so only a seal stops a cluster that the store or a later namesake speaks against.
 func (p *planner) sealInDoubt() fleet.Generation {
-	if c := p.Cluster; c.Phase == fleet.Closing && c.Unproved != nil && (c.BehindStore() || c.Unproved.Cause == fleet.Condemned) {
+	if c := p.Cluster; c.Phase == fleet.Closing && c.Unproved != nil && (c.BehindStore() || c.Unproved.Cause == fleet.Condemned || c.Unproved.Cause == fleet.Foreign) {
 		return c.Generation
 	}
 	return 0

@@ -39,7 +39,7 @@ type Client struct {
 	creds     *pki.Credentials
 	http      *http.Client
 
-	steady bool
+	steady atomic.Bool
 	last   atomic.Pointer[string] // the operator that answered last, if steady
 	// located is set once an operator has said where the others are.
 	located atomic.Bool
@@ -77,8 +77,8 @@ func open(dir string, preferred ...pki.Role) (*Client, error) {
 }
 
 // Steady makes the client stay with one operator while it answers, since each has its own timeline
-// and its own idea of when an incident began. It must come before any call.
-func (c *Client) Steady() { c.steady = true }
+// and its own idea of when an incident began.
+func (c *Client) Steady() { c.steady.Store(true) }
 
 // Identity is who the operators take the caller for.
 func (c *Client) Identity() pki.Identity { return c.creds.Identity }
@@ -183,7 +183,7 @@ func hedge[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, Rep
 			next = pongs
 		case r := <-results:
 			if r.err == nil || fleet.ReasonOf(r.err) != "" {
-				if c.steady {
+				if c.steady.Load() {
 					c.last.Store(&r.operator)
 				}
 				return r.reply, r.err

@@ -44,7 +44,11 @@ func (s *stage) mirrored(name fleet.ClusterName) (r fleet.Cluster) {
 		}
 		r = s.record(name)
 		row := status.Clusters[slices.IndexFunc(status.Clusters, func(row message.Summary) bool { return row.Name == name })]
-		if inForce := len(r.InForce(r.Generation)); inForce == 0 || inForce != len(r.Mirrors) || row.MirrorsDue || len(row.Exposed) > 0 {
+		// A cold recovery keeps an old copy's tail for good.
+		live := slices.DeleteFunc(slices.Clone(r.Mirrors), func(m fleet.Mirror) bool {
+			return m.Keep && m.Bypassed != nil && !m.WasNeeded() && !m.Unsalvaged()
+		})
+		if inForce := len(r.InForce(r.Generation)); inForce == 0 || inForce != len(live) || row.MirrorsDue || len(row.Exposed) > 0 {
 			return fmt.Errorf("%s has the mirrors %+v, and is exposed to %v", name, r.Mirrors, row.Exposed)
 		}
 		return s.isWhole(name)

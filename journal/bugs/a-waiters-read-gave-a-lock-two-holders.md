@@ -6,7 +6,7 @@
 
 **Cause.** We believed that every way to take a lock needs a lease, so the wait after an override refused only calls that use one. But these recipes end with a plain read, of the keys that were made before the waiter's own. The override had lost the holder's key, or given it a later revision, so the read found nobody.
 
-**Fix.** During the wait, a read whose `max_create_revision` is older than the new history gets the same `Unavailable`, in a transaction too. A waiter that is already watching the holder's key gets `compacted`, as it did before.
+**Fix.** During the wait, a read whose `max_create_revision` is older than the new history gets the same `Unavailable`, in a transaction too. A second model tester found that etcd's `RWMutex` asks by `max_mod_revision`, which the first fix had missed, so that counts as well. A waiter that is already watching the holder's key gets `compacted`, as it did before.
 
 **Cost.** Any other read with such a filter is refused for as long. So is one whose revision the tenant compacts during the wait.
 

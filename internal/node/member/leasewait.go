@@ -82,12 +82,13 @@ func usesLease(req any) bool {
 	return false
 }
 
-// asksWhoIsAhead reports whether a call reads the keys that were made up to a revision that is older than the history.
+// asksWhoIsAhead reports whether a call reads the keys that were made or changed up to a revision that is older than the history.
 // etcd's clients take a lock, or the lead, once that finds none, and the holder's key may have been lost or renumbered.
 func asksWhoIsAhead(req any, firstRevision func() int64) bool {
 	switch r := req.(type) {
 	case *pb.RangeRequest:
-		return r.GetMaxCreateRevision() > 0 && r.GetMaxCreateRevision() < firstRevision()
+		older := func(bound int64) bool { return bound > 0 && bound < firstRevision() }
+		return older(r.GetMaxCreateRevision()) || older(r.GetMaxModRevision())
 	case *pb.TxnRequest:
 		return slices.ContainsFunc(slices.Concat(r.GetSuccess(), r.GetFailure()), func(op *pb.RequestOp) bool {
 			return asksWhoIsAhead(op.GetRequestRange(), firstRevision) || asksWhoIsAhead(op.GetRequestTxn(), firstRevision)

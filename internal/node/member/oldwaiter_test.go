@@ -27,7 +27,8 @@ func TestAfterAnOverrideNoWaiterReadsThatNobodyIsAhead(t *testing.T) {
 		var put *pb.PutResponse
 		eventually(t, func() (err error) { put, err = kv.Put(c.context(), &pb.PutRequest{Key: key}); return err })
 		inTxn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: ahead(lostPut)}}}}
-		for _, err := range []error{errOf(kv.Range(c.context(), ahead(lostPut))), errOf(kv.Txn(c.context(), inTxn))} {
+		byChange := &pb.RangeRequest{Key: key, MaxModRevision: lostPut - 1} // as its RWMutex asks
+		for _, err := range []error{errOf(kv.Range(c.context(), ahead(lostPut))), errOf(kv.Range(c.context(), byChange)), errOf(kv.Txn(c.context(), inTxn))} {
 			require.Equal(t, codes.Unavailable, status.Code(err))
 			require.ErrorContains(t, err, "until every earlier lease has ended")
 		}

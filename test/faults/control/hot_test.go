@@ -46,7 +46,7 @@ func (s *stage) mirrored(name fleet.ClusterName) (r fleet.Cluster) {
 		row := status.Clusters[slices.IndexFunc(status.Clusters, func(row message.Summary) bool { return row.Name == name })]
 		// A cold recovery keeps an old copy's tail for good.
 		live := slices.DeleteFunc(slices.Clone(r.Mirrors), func(m fleet.Mirror) bool {
-			return m.Keep && m.Bypassed != nil && !m.WasNeeded() && !m.Unsalvaged()
+			return m.Keep && m.Bypassed != nil && !m.Unsalvaged()
 		})
 		if inForce := len(r.InForce(r.Generation)); inForce == 0 || inForce != len(live) || row.MirrorsDue || len(row.Exposed) > 0 {
 			return fmt.Errorf("%s has the mirrors %+v, and is exposed to %v", name, r.Mirrors, row.Exposed)

@@ -7,9 +7,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/pace"
@@ -28,53 +30,71 @@ func KeysOf(message any) (keys []*mvccpb.KeyValue) {
 	return keys
 }
 
-// span is the keys from first to last, at a revision.
-type span struct {
-	first, last string
-	at          fleet.Revision
-}
+// span is the keys from first to last.
+type span struct{ first, last string }
 
-// readRights ends a stream before it sends a key that its user may no longer read. Stock etcd asks only when a watch is created.
-// The copy can't judge that, since it may lag.
-type readRights struct {
-	conn *grpc.ClientConn
-	// granted is the last answer.
-	granted span
-}
-
-// check asks any old member that has applied the keys, and so every change of rights before them. That needs no quorum, so the fence holds no event back.
-func (r *readRights) check(ctx context.Context, keys []*mvccpb.KeyValue) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	want := span{first: string(keys[0].GetKey())}
-	for _, kv := range keys {
-		want = span{min(want.first, string(kv.GetKey())), max(want.last, string(kv.GetKey())), max(want.at, fleet.Revision(kv.GetModRevision()))}
-	}
-	for try := 0; want.first < r.granted.first || want.last > r.granted.last || want.at > r.granted.at; try++ {
-		if try > 0 && !pace.Sleep(ctx, min(time.Duration(try)*time.Millisecond, againAfter)) {
-			return status.FromContextError(ctx.Err()).Err()
+// spansOf returns one for each watch's keys, since a user may have no right to those between two watches.
+func spansOf(messages []proto.Message) (spans map[span]bool, latest fleet.Revision) {
+	spans = map[span]bool{}
+	byWatch := map[int64]span{}
+	for _, message := range messages {
+		news, _ := message.(*pb.WatchResponse)
+		id := news.GetWatchId()
+		if s, reused := byWatch[id]; reused && news.GetCreated() {
+			spans[s] = true
+			delete(byWatch, id)
 		}
-		if err := r.ask(ctx, want, time.Duration(1+try*try)*againAfter); err != nil {
+		for _, kv := range KeysOf(message) {
+			key := string(kv.GetKey())
+			s, found := byWatch[id]
+			if !found {
+				s.first = key
+			}
+			byWatch[id], latest = span{min(s.first, key), max(s.last, key)}, max(latest, fleet.Revision(kv.GetModRevision()))
+		}
+	}
+	for _, s := range byWatch {
+		spans[s] = true
+	}
+	return spans, latest
+}
+
+// checkRights ends a stream before it sends a key that its user may no longer read. Stock etcd asks only when a watch is created.
+// The copy can't judge that, since it may lag.
+func checkRights(ctx context.Context, conn *grpc.ClientConn, messages []proto.Message) error {
+	spans, latest := spansOf(messages)
+	all, ctx := errgroup.WithContext(ctx)
+	for want := range spans {
+		all.Go(func() error { return want.check(ctx, conn, latest) })
+	}
+	return all.Wait()
+}
+
+// check asks any old member that has applied a revision, and so every change of rights before it. That needs no quorum, so the fence holds no event back.
+func (s span) check(ctx context.Context, conn *grpc.ClientConn, at fleet.Revision) error {
+	for try := 0; ; try++ {
+		if granted, err := s.ask(ctx, conn, at, time.Duration(1+try*try)*againAfter); granted || err != nil {
 			return err
 		}
+		if !pace.Sleep(ctx, min(time.Duration(1+try)*time.Millisecond, againAfter)) {
+			return status.FromContextError(ctx.Err()).Err()
+		}
 	}
-	return nil
 }
 
 // ask fails only if the old cluster refuses. The wait is short at first, since the next try goes to another member.
-func (r *readRights) ask(ctx context.Context, want span, wait time.Duration) error {
+func (s span) ask(ctx context.Context, conn *grpc.ClientConn, at fleet.Revision, wait time.Duration) (granted bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	// etcd wants the right to a branch that it does not take.
-	read := &pb.RangeRequest{Key: []byte(want.first), RangeEnd: []byte(want.last + "\x00"), Serializable: true}
-	reply, err := pb.NewKVClient(r.conn).Txn(ctx, &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: read}}}}, unbounded...)
+	read := &pb.RangeRequest{Key: []byte(s.first), RangeEnd: []byte(s.last + "\x00"), Serializable: true}
+	reply, err := pb.NewKVClient(conn).Txn(ctx, &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: read}}}}, unbounded...)
 	switch code := status.Code(err); {
 	case err == nil:
-		r.granted = span{want.first, want.last, fleet.Revision(reply.GetHeader().GetRevision())}
+		return fleet.Revision(reply.GetHeader().GetRevision()) >= at, nil
 	case ctx.Err() == nil && code != codes.Unavailable && code != codes.DeadlineExceeded:
 		// etcd's clients then log in and create their watches again, each of which is judged afresh.
-		return status.Errorf(codes.Unavailable, "requorum: this stream's login or permissions have changed: %s", status.Convert(err).Message())
+		return false, status.Errorf(codes.Unavailable, "requorum: this stream's login or permissions have changed: %s", status.Convert(err).Message())
 	}
-	return nil
+	return false, nil
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"requorum/internal/core/fleet"
@@ -52,37 +53,54 @@ func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method
 		go sendRequests(ctx, old, requests)
 		watches := freshWatches{after: map[int64]fleet.Revision{}}
 		go readRequests(ctx, client, method, requests, func(create *pb.WatchCreateRequest) { watches.ask(ctx, to, conn, create) })
-		rights := readRights{conn: conn}
-		for {
-			var reply any = new(anyReply)
-			switch method {
-			case pb.KV_RangeStream_FullMethodName:
-				reply = new(pb.RangeStreamResponse)
-			case pb.Watch_Watch_FullMethodName:
-				reply = new(pb.WatchResponse)
-			case v3electionpb.Election_Observe_FullMethodName:
-				reply = new(v3electionpb.LeaderResponse)
-			}
-			if err := old.RecvMsg(reply); errors.Is(err, io.EOF) {
-				return nil
-			} else if err := cmp.Or(err, checkSender(reply, to.id)); err != nil {
-				return err
-			}
-			if news, watching := reply.(*pb.WatchResponse); watching && !watches.amend(news) {
-				continue
-			}
-			if err := rights.check(ctx, KeysOf(reply)); err != nil {
-				return err
-			}
-			if err := client.SendMsg(reply); err != nil {
-				return err
-			}
-		}
+		return sendReplies(ctx, client, conn, readAhead(ctx, func() (proto.Message, error) { return readReply(old, method, to.id, &watches) }))
 	})
 	if unasked && errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader) { // after which etcd's client would not resume
 		return status.Error(codes.Unavailable, "requorum: this stream's member of the old cluster has no quorum")
 	}
 	return err
+}
+
+// readReply returns the next that is meant for the client.
+func readReply(old grpc.ClientStream, method string, cluster uint64, watches *freshWatches) (proto.Message, error) {
+	for {
+		var reply proto.Message = new(anyReply)
+		switch method {
+		case pb.KV_RangeStream_FullMethodName:
+			reply = new(pb.RangeStreamResponse)
+		case pb.Watch_Watch_FullMethodName:
+			reply = new(pb.WatchResponse)
+		case v3electionpb.Election_Observe_FullMethodName:
+			reply = new(v3electionpb.LeaderResponse)
+		}
+		if err := cmp.Or(old.RecvMsg(reply), checkSender(reply, cluster)); err != nil {
+			return nil, err
+		}
+		if news, watching := reply.(*pb.WatchResponse); !watching || watches.amend(news) {
+			return reply, nil
+		}
+	}
+}
+
+func sendReplies(ctx context.Context, client grpc.ServerStream, conn *grpc.ClientConn, replies *backlog) error {
+	for {
+		arrived, err := replies.take()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := checkRights(ctx, conn, arrived); err != nil {
+			return err
+		}
+		for _, reply := range arrived {
+			if ctx.Err() != nil { // a cutover does not wait for the backlog
+				return status.FromContextError(ctx.Err()).Err()
+			} else if err := client.SendMsg(reply); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // readRequests ends them with nil.

@@ -33,8 +33,14 @@ func (a *Adopter) wordOf(ctx context.Context, c fleet.Cluster) (best api.CopyWor
 		cancel()
 		if err == nil && !word.Follows {
 			return word, true
-		} else if err == nil && best.Source.Endpoints == nil {
-			best, answered = word, true
+		} else if err != nil {
+			continue
+		}
+		if best.Follows, answered = true, true; best.Source.Endpoints == nil {
+			best.Source, best.OldID = word.Source, word.OldID
+		}
+		if best.Dismissed.Peers == nil {
+			best.Dismissed = word.Dismissed
 		}
 	}
 	return best, answered

@@ -17,7 +17,7 @@ import (
 // revivedAbort is a finished abort that a second rebuild has brought back. The adoption had gone on, and taken the old cluster's quorum.
 func revivedAbort(t *testing.T) adoption.Record {
 	old := startLone(t)
-	old.fence(t)
+	old.fence(t, "")
 	r := old.record
 	r.Stage, r.Owner = adoption.Aborted, ""
 	r.Doubt(7)

@@ -57,11 +57,11 @@ func startLone(t *testing.T) *lone {
 }
 
 // fence gives half of the votes to a seat that is silent.
-func (l *lone) fence(t *testing.T) {
+func (l *lone) fence(t *testing.T, name string) {
 	silent := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(silent.Close)
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		_, err := l.Server.AddMember(t.Context(), membership.Member{ID: 1, RaftAttributes: membership.RaftAttributes{PeerURLs: []string{silent.URL}}})
+		_, err := l.Server.AddMember(t.Context(), membership.Member{ID: 1, Attributes: membership.Attributes{Name: name}, RaftAttributes: membership.RaftAttributes{PeerURLs: []string{silent.URL}}})
 		require.Len(c, l.Server.Cluster().Members(), 2, err)
 	}, adoption.Patience, reviewEvery)
 	l.record.Seats = []adoption.Seat{{URL: silent.URL}}
@@ -79,7 +79,7 @@ func (l *lone) stopped() bool {
 func TestAnOldMemberThatMissesTheCutoverIsStoppedOnItsReturn(t *testing.T) {
 	t.Parallel()
 	old := startLone(t)
-	old.fence(t)
+	old.fence(t, "")
 	old.cutOff.Store(true)
 	s := startShop(t, old.record, api.CopyState{Copy: new(adoption.Copy)})
 	first := s.attempt()
@@ -112,4 +112,23 @@ func TestAClusterThatTheSeatsDoNotFenceIsNotStopped(t *testing.T) {
 		_ = a.open(t.Context()) // it asks again if the member is slow
 	}
 	require.False(t, old.stopped())
+}
+
+func TestAnAdoptionThatWasLostAfterTheStopIsResumedByThePeerPorts(t *testing.T) {
+	t.Parallel()
+	old := startLone(t)
+	old.fence(t, adoption.Record{UID: "uid-shop"}.SeatName(0))
+	silent := httptest.NewServer(http.NotFoundHandler()) // as the client port of a member that has started with no quorum
+	defer silent.Close()
+	source := adoption.Source{Endpoints: []string{silent.URL}}
+	s := startShop(t, adoption.Record{}, api.CopyState{Copy: new(adoption.Copy)})
+	s.word.Store(&api.CopyWord{Follows: true, Dismissed: api.Dismissed{ID: old.record.OldID, Peers: old.record.OldPeers, Version: old.record.Version}})
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		_, err := s.start(t.Context(), api.AdoptRequest{Spec: s.cluster("shop").Spec, Source: source})
+		require.NoError(c, err)
+	}, 2*adoption.Patience, reviewEvery)
+	r := s.cached("shop")
+	require.True(t, r.Doubted)
+	require.Equal(t, old.record.Seats, r.Seats)
+	require.Equal(t, old.record.OldID, r.OldID)
 }

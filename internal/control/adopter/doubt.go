@@ -29,19 +29,24 @@ func (t *attempt) inquire(ctx context.Context) error {
 
 // recall puts an adoption back on record that was lost with the ledger. The names of the old cluster's seats show that c is its copy.
 func (a *Adopter) recall(ctx context.Context, c fleet.Cluster, source adoption.Source, id uint64) (none rpc.None, _ error) {
-	r := adoption.Record{UID: c.UID, Spec: c.Spec, Source: source, Stage: adoption.Copying, Made: true}
+	r := adoption.Record{UID: c.UID, Spec: c.Spec, Source: source, OldID: id, Stage: adoption.Copying, Made: true}
 	old := newOldCluster(source, id)
 	defer old.close()
 	var listed []adoption.Member
 	if id != 0 {
 		listed, _ = old.membersWithNoQuorum(ctx) // it then shows no seat
 	}
+	if listed == nil {
+		listed = a.viewDismissed(ctx, c, &r)
+	}
 	r.Recall(listed)
 	members := r.Split(listed)
 	if len(members.Seats) == 0 {
 		return none, fleet.Refuse(fleet.Invalid, "%s exists, and a cluster can be adopted only under a new name", c.Spec.Name)
 	}
-	r.Spec.Seed, r.OldID, r.OldPeers, r.Version = nil, id, peersOf(members.Real), old.lowestVersion(ctx, members.Real)
+	if r.Spec.Seed, r.OldPeers = nil, peersOf(members.Real); r.Version == "" {
+		r.Version = old.lowestVersion(ctx, members.Real)
+	}
 	if r.Version == "" {
 		return none, fleet.Refuse(fleet.OutOfReach, "no old member says which version it runs")
 	}
@@ -63,6 +68,22 @@ func (a *Adopter) recall(ctx context.Context, c fleet.Cluster, source adoption.S
 		}
 		return nil
 	})
+}
+
+// viewDismissed lists the members of an old cluster that a cutover has stopped, and fills r in with what the copy kept of it.
+func (a *Adopter) viewDismissed(ctx context.Context, c fleet.Cluster, r *adoption.Record) []adoption.Member {
+	word, _ := a.wordOf(ctx, c) // with no answer it names none
+	old := word.Dismissed
+	if len(old.Peers) == 0 || r.OldID != 0 && r.OldID != old.ID {
+		return nil
+	}
+	r.OldID, r.OldPeers, r.Version = old.ID, old.Peers, old.Version
+	peers, err := newPeerPorts(*r)
+	if err != nil {
+		return nil
+	}
+	defer peers.client.CloseIdleConnections()
+	return peers.widestView(ctx, *r).Real // which has the seats too, since none is on record
 }
 
 // lowestVersion needs neither a quorum nor a login. It is empty if no member answers.

@@ -73,11 +73,12 @@ const partWithin = time.Second
 func (t *attempt) part(ctx context.Context, hold time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, partWithin)
 	defer cancel()
-	c := t.cluster(t.name)
+	r, c := t.record(), t.cluster(t.name)
+	old := api.Dismissed{ID: r.OldID, Peers: r.OldPeers, Version: r.Version}
 	var calls sync.WaitGroup
 	for _, m := range c.Members {
 		calls.Go(func() { // the clients of one that does not hear lose their streams when the old members stop
-			_, _ = api.PartRelay.Call(ctx, t.Members, m.Address.Control, api.PartRequest{Identity: c.Identity(m), Hold: hold})
+			_, _ = api.PartRelay.Call(ctx, t.Members, m.Address.Control, api.PartRequest{Identity: c.Identity(m), Hold: hold, Old: old})
 		})
 	}
 	calls.Wait()

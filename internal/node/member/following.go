@@ -92,7 +92,7 @@ func (m *member) askCopy(_ context.Context, id fleet.Identity) (word api.CopyWor
 	}
 	if relay := m.lessor.relay.Load(); relay != nil {
 		source, old, _ := relay.Source()
-		return api.CopyWord{Follows: true, Source: source, OldID: old}, nil
+		return api.CopyWord{Follows: true, Source: source, OldID: old, Dismissed: readDismissed(m.Volume)}, nil
 	}
 	return api.CopyWord{Opened: etcddb.CutOver(m.node.sums.Backend())}, nil
 }
@@ -182,6 +182,7 @@ func (m *member) partRelay(ctx context.Context, req api.PartRequest) (none rpc.N
 	err := m.node.Barrier(ctx) // so that it knows of the last compaction, which its watches must be moved past
 	if relay := m.lessor.relay.Load(); relay != nil {
 		relay.Part(ctx, req.Hold)
+		err = errors.Join(err, writeDismissed(m.Volume, req.Old))
 	}
 	return none, err
 }

@@ -202,3 +202,21 @@ func TestARelayedWatchFromNowIsMovedOnBeforeItsStreamEnds(t *testing.T) {
 		require.EqualValues(t, oldRevision, news.Header.Revision)
 	}
 }
+
+func TestAMemberOfACopyKeepsTheWayToAnOldClusterThatIsStopped(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p, old := c.copyOfOld(), api.Dismissed{ID: oldEtcdID, Peers: []string{"http://192.0.2.1:2380"}, Version: "3.6.0"}
+	eventually(t, func() error {
+		_, err := api.PartRelay.Call(c.context(), c.operator, p.Address.Control, api.PartRequest{Identity: p.Identity, Old: old})
+		return err
+	})
+	p.kill()
+	p = p.run()
+	var word api.CopyWord
+	eventually(t, func() (err error) {
+		word, err = api.AskCopy.Call(c.context(), c.operator, p.Address.Control, p.Identity)
+		return err
+	})
+	require.Equal(t, old, word.Dismissed)
+}

@@ -104,6 +104,14 @@ type RelayRequest struct {
 type PartRequest struct {
 	Identity fleet.Identity `json:"identity"`
 	Hold     time.Duration  `json:"hold"`
+	Old      Dismissed      `json:"old,omitzero"`
+}
+
+// Dismissed is an old cluster that may have been stopped. If it is started again, only its peer ports answer until its seats do.
+type Dismissed struct {
+	ID      uint64   `json:"id"`
+	Peers   []string `json:"peers"`
+	Version string   `json:"version"`
 }
 
 // RelayReply says whether the member has lately passed on a call, and which users it wants keys for.
@@ -121,4 +129,6 @@ type CopyWord struct {
 	// Source and OldID are of the cluster that it passes its calls to, if it has been told.
 	Source adoption.Source `json:"source,omitzero"`
 	OldID  uint64          `json:"oldID,omitzero"`
+	// Dismissed is set if a cutover has come that far.
+	Dismissed Dismissed `json:"dismissed,omitzero"`
 }

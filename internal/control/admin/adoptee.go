@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
 )
 
@@ -55,4 +56,15 @@ func (s *Server) CreateAdoptee(ctx context.Context, uid fleet.ClusterUID, spec f
 func (s *Server) DiscardAdoptee(ctx context.Context, name fleet.ClusterName, uid fleet.ClusterUID) error {
 	_, err := s.delete(ctx, api.DeleteRequest{Cluster: name, UID: uid})
 	return err
+}
+
+// assessToRewind is the first look for an order that may take a cluster back in time. A database from before
+// a cutover is opened only if that is on record, and the one that is given up may be the last to know of it.
+func (s *Server) assessToRewind(ctx context.Context, name fleet.ClusterName) (message.Assessment, error) {
+	if s.NoteCutover != nil {
+		if err := s.NoteCutover(ctx, name); err != nil {
+			return message.Assessment{}, err
+		}
+	}
+	return s.assess(ctx, name)
 }

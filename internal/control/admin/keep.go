@@ -16,7 +16,7 @@ func (s *Server) keep(ctx context.Context, req message.KeepRequest) (given fleet
 	if err := (message.OverrideRequest{Reason: req.Reason, RevokeLeases: req.RevokeLeases}).Check(); err != nil {
 		return given, err
 	}
-	look, err := s.assess(ctx, req.Volume.Cluster())
+	look, err := s.assessToRewind(ctx, req.Volume.Cluster())
 	if err != nil {
 		return given, err
 	}

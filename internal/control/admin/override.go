@@ -22,7 +22,7 @@ func (s *Server) override(ctx context.Context, req message.OverrideRequest) (fle
 	if err := req.Check(); err != nil {
 		return fleet.Override{}, err
 	}
-	look, err := s.assess(ctx, req.Cluster)
+	look, err := s.assessToRewind(ctx, req.Cluster)
 	if err != nil {
 		return fleet.Override{}, err
 	}

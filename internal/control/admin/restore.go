@@ -116,7 +116,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 	if err := (message.OverrideRequest{Reason: req.Reason, RevokeLeases: req.RevokeLeases}).Check(); err != nil {
 		return made, err
 	}
-	look, err := s.assess(ctx, req.Cluster)
+	look, err := s.assessToRewind(ctx, req.Cluster)
 	if err != nil {
 		return made, err
 	}

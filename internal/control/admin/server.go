@@ -49,6 +49,8 @@ type Deps struct {
 	OperatorAddresses map[fleet.OperatorID]string
 	// BackUp has a member of the cluster backed up now.
 	BackUp func(context.Context, api.BackUpRequest) (fleet.Backup, error)
+	// NoteCutover, if set, puts an adoption's cutover on record that only the cluster's members know of.
+	NoteCutover func(context.Context, fleet.ClusterName) error
 	// Unrestorable, if set, returns the clusters whose last trial of a restore failed.
 	Unrestorable func() []fleet.ClusterName
 	// Expired, if set, returns the silent machines whose certificates have run out, in order.

@@ -22,6 +22,7 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -210,4 +211,42 @@ func TestACopyIsFedTheTTLThatTheOldClusterGranted(t *testing.T) {
 	var b batch
 	require.Eventually(t, func() bool { return a.gather(t.Context(), &b, adoption.Copy{At: at}) == nil }, 2*adoption.Patience, reviewEvery)
 	require.EqualValues(t, 8, requestIn(b.requests[0]).LeaseGrant.TTL)
+}
+
+// The stand-in for the fleet refuses each of these in the end. The members must have been asked by then.
+func TestALostCutoverIsOnRecordBeforeItsClusterGoesBackInTime(t *testing.T) {
+	const reason = "a bad release"
+	orders := map[string]func(context.Context, *http.Client, string) (any, error){
+		"restore": func(ctx context.Context, c *http.Client, at string) (any, error) {
+			req := message.RestoreRequest{Latest: true, Reason: reason}
+			req.Cluster, req.UID = "shop", "uid-shop"
+			return api.Restore.Call(ctx, c, at, req)
+		},
+		"override": func(ctx context.Context, c *http.Client, at string) (any, error) {
+			return api.GiveOverride.Call(ctx, c, at, message.OverrideRequest{Cluster: "shop", Reason: reason})
+		},
+		"keep": func(ctx context.Context, c *http.Client, at string) (any, error) {
+			return api.Keep.Call(ctx, c, at, message.KeepRequest{Volume: fleet.NewVolumeID("shop", 1), Reason: reason})
+		},
+	}
+	outdated := adoption.Record{Stage: adoption.Following}
+	outdated.Doubt(1)
+	for name, order := range orders {
+		for state, c := range map[string]struct {
+			record adoption.Record
+			note   *adoption.Copy
+			want   adoption.Stage
+		}{
+			"lost":           {want: adoption.Adopted},
+			"outdated":       {record: outdated, want: adoption.Opening},
+			"never cut over": {record: outdated, note: new(adoption.Copy), want: adoption.Following},
+		} {
+			t.Run(name+"/"+state, func(t *testing.T) {
+				s := startShop(t, c.record, api.CopyState{Copy: c.note})
+				s.bed.Server.NoteCutover = s.RecallCutover
+				_, err := order(t.Context(), rpc.NewClient(s.bed.Credentials(pki.Admin, "vera"), pki.Operator), s.bed.Address)
+				require.Equal(t, c.want, s.cached("shop").Stage, err)
+			})
+		}
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +13,7 @@ import (
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/pace"
+	"requorum/internal/wire/api"
 )
 
 // A rebuild of the ledger may lose an adoption's record altogether. The members still know of it: their database
@@ -81,20 +84,58 @@ func (a *Adopter) remember(ctx context.Context, c fleet.Cluster, own bool) error
 		return nil
 	case !own:
 		return nil
-	case word.Opened: // so that it is opened again if it is restored to before its cutover
-		_, err := a.update(ctx, c.Spec.Name, fleet.Event{}, func(r *adoption.Record) error {
-			if r.Stage.Seated() {
-				return alreadyAdopting(*r)
-			} else if r.UID != c.UID {
-				*r = adoption.Record{UID: c.UID, Spec: c.Spec, Source: adoption.Source{Endpoints: []string{forgottenSource}}, Ordered: r.Ordered, Stage: adoption.Adopted, History: c.History}
-			}
-			return nil
-		})
-		return err
+	case word.Opened:
+		return a.recordCutover(ctx, c)
 	case word.Source.Endpoints == nil:
 		return errors.New("no member knows where the old cluster is")
 	default:
 		_, err := a.recall(ctx, c, word.Source, word.OldID)
 		return err
 	}
+}
+
+// recordCutover takes a member's word that its database has opened, so that it is opened again if it is restored to before that.
+func (a *Adopter) recordCutover(ctx context.Context, c fleet.Cluster) error {
+	_, err := a.update(ctx, c.Spec.Name, fleet.Event{}, func(r *adoption.Record) error {
+		switch {
+		case r.UID != c.UID && r.Stage.Seated():
+			return alreadyAdopting(*r)
+		case r.UID != c.UID:
+			*r = adoption.Record{UID: c.UID, Spec: c.Spec, Source: adoption.Source{Endpoints: []string{forgottenSource}}, Ordered: r.Ordered, Stage: adoption.Adopted, History: c.History}
+		case !r.Stage.Decided():
+			r.Concede()
+		}
+		return nil
+	})
+	return err
+}
+
+// RecallCutover asks a cluster's members now whether it was cut over, if a rebuild of the ledger may have lost that.
+// It asks all at once, since most may be dead.
+func (a *Adopter) RecallCutover(ctx context.Context, name fleet.ClusterName) error {
+	if err := a.Store.Sync(ctx); err != nil {
+		return err
+	} else if err := a.refresh(ctx); err != nil {
+		return err
+	}
+	r, c := a.cached(name), a.cluster(name)
+	if outdated := r.Has(c) && r.Rebuilt() && !r.Stage.Decided(); !outdated && !a.mayBeForgotten(c) {
+		return nil
+	}
+	call, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	var opened atomic.Bool
+	for _, m := range c.Members {
+		asking.Go(func() {
+			if word, err := api.AskCopy.Call(call, a.Members, m.Address.Control, c.Identity(m)); err == nil && word.Opened {
+				opened.Store(true)
+				cancel()
+			}
+		})
+	}
+	if asking.Wait(); !opened.Load() {
+		return nil
+	}
+	return a.recordCutover(ctx, c)
 }

@@ -2,8 +2,15 @@ package oldetcd
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"io"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -11,6 +18,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
@@ -182,4 +190,67 @@ func TestEveryWatchLeavesAnOldMemberWithNoQuorum(t *testing.T) {
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		require.ErrorContains(t, r.Stream(ctx, idleClient{ctx: ctx}, pb.Watch_Watch_FullMethodName, nil), "has no quorum")
 	}, adoption.Patience, againAfter)
+}
+
+// guarded is an old member that knows of another's logins only when it next applies an entry.
+type guarded struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedAuthServer
+	pb.UnimplementedWatchServer
+	logins  *atomic.Int64
+	applied atomic.Int64
+}
+
+func (g *guarded) Authenticate(context.Context, *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
+	login := g.logins.Add(1)
+	g.applied.Store(login)
+	return &pb.AuthenticateResponse{Token: strconv.FormatInt(login, 10)}, nil
+}
+
+func (g *guarded) Txn(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error) {
+	g.applied.Store(g.logins.Load())
+	return new(pb.TxnResponse), nil
+}
+
+func (g *guarded) Watch(s pb.Watch_WatchServer) error {
+	login, err := strconv.ParseInt(strings.Join(metadata.ValueFromIncomingContext(s.Context(), rpctypes.TokenFieldNameGRPC), " "), 10, 64)
+	return s.Send(&pb.WatchResponse{Created: true, Canceled: err != nil || login > g.applied.Load()})
+}
+
+func TestTheRelaysOwnTokenIsGoodAtAnOldMemberThatLags(t *testing.T) {
+	source, logins := adoption.Source{User: root, Password: "secret"}, new(atomic.Int64)
+	for range 3 {
+		old, member := grpc.NewServer(), &guarded{logins: logins}
+		pb.RegisterKVServer(old, member)
+		pb.RegisterAuthServer(old, member)
+		pb.RegisterWatchServer(old, member)
+		source.Endpoints = append(source.Endpoints, "http://"+serve(t, old))
+	}
+	r := NewRelay()
+	t.Cleanup(r.Open)
+	r.Point(source, 0, true)
+	roots := credentials.TLSInfo{State: tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{{Subject: pkix.Name{CommonName: root}}}}}}
+	for range 20 {
+		client := &oneWatch{ctx: peer.NewContext(t.Context(), &peer.Peer{AuthInfo: roots})}
+		require.Eventually(t, func() bool { // the first login has a time-out
+			return r.Stream(t.Context(), client, pb.Watch_Watch_FullMethodName, nil) == nil
+		}, time.Minute, time.Millisecond)
+		require.True(t, client.got.Created)
+		require.False(t, client.got.Canceled)
+	}
+}
+
+// oneWatch sends nothing, and keeps the last response.
+type oneWatch struct {
+	grpc.ServerStream
+	ctx context.Context
+	got *pb.WatchResponse
+}
+
+func (w *oneWatch) Context() context.Context { return w.ctx }
+func (*oneWatch) RecvMsg(any) error          { return io.EOF }
+
+func (w *oneWatch) SendMsg(m any) error {
+	w.got = m.(*pb.WatchResponse)
+	return nil
 }

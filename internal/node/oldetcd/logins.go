@@ -2,12 +2,16 @@ package oldetcd
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
 	"requorum/internal/core/adoption"
@@ -108,4 +112,28 @@ func (t *target) client(user string) (*clientv3.Client, error) {
 	})
 	t.clients[user] = client
 	return client, nil
+}
+
+// byPassword reports whether a connection logs in with the fleet's own password.
+func (t *target) byPassword(conn *grpc.ClientConn) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.User != "" && t.Password != "" && t.clients[root] != nil && t.clients[root].ActiveConnection() == conn
+}
+
+// openStream opens none on such a connection. That logs in again as each opens, so no member is sure to know its token.
+func (t *target) openStream(ctx context.Context, conn *grpc.ClientConn, method string) (grpc.ClientStream, error) {
+	if !t.byPassword(conn) {
+		return openStream(ctx, conn, method)
+	}
+	plain, err := t.client(nobody)
+	if err != nil {
+		return nil, err
+	}
+	if login, err := plain.Authenticate(ctx, t.User, t.Password); err == nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, login.Token)
+	} else if !errors.Is(err, rpctypes.ErrAuthNotEnabled) {
+		return nil, err
+	}
+	return openStream(ctx, plain.ActiveConnection(), method)
 }

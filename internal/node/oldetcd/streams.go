@@ -46,7 +46,7 @@ func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method
 		if unasked {
 			ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
 		}
-		old, err := openStream(ctx, conn, method)
+		old, err := to.openStream(ctx, conn, method)
 		if err != nil {
 			return err
 		}

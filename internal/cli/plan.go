@@ -152,9 +152,12 @@ func optionsOf(a message.Assessment, now time.Time) []planOption {
 		backup.Keeps = keeps(newest.Applied.Index, newest.Revision)
 		backup.Loses = "no less than the survivor"
 		more := b.GuaranteedRevision - newest.Revision
-		if newest.Revision < a.Record.History {
+		switch {
+		case a.Record.BehindStore():
+			backup.Loses = "whatever only the members have: it may be of another history"
+		case newest.Revision < a.Record.History:
 			backup.Loses += ": it is from before an earlier override" // most revisions between them were never used
-		} else if more > 0 {
+		case more > 0:
 			backup.Loses = counted(more, "revision") + " more than the survivor"
 		}
 	}

@@ -284,6 +284,8 @@ func export(cmd *cobra.Command, k api.KeptVolume, lines io.ReadCloser, err error
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s holds %s.\n", keptName(k), counted(written, "write"))
 	case k.Disputed:
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s has %s beyond the log that generation %d kept.\n", keptName(k), counted(written, "write"), k.Override)
+	case doubtful > 0:
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s holds %s that generation %d lacks, and %d that it may lack.\n", keptName(k), counted(written, "write"), k.Override, doubtful)
 	default:
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s holds %s that generation %d lacks.\n", keptName(k), counted(written, "write"), k.Override)
 	}

@@ -127,6 +127,8 @@ func (s *Server) leastLatest(ctx context.Context, req message.RestoreRequest) (f
 		return 0, err
 	} else if disputeIn(look) != "" { // a wrong copy may have a wrong revision
 		return 0, nil
+	} else if look.Record.BehindStore() { // its revisions may be of another history
+		return 0, nil
 	} else if b := look.Block; b != nil && !b.Superseded {
 		return b.GuaranteedRevision + fleet.Revision(b.LostRevisions), nil
 	}

@@ -77,7 +77,7 @@ func (t *tails) late(now time.Time) map[fleet.ClusterUID]time.Duration {
 
 // hasTail reports whether a plan guarantees an entry of the cluster's one history that the store may lack.
 func hasTail(b *fleet.Block) bool {
-	return b != nil && b.Source != "" && b.Guaranteed.Index != 0 && !b.Superseded && !b.Disputed
+	return b != nil && b.Source != "" && b.Guaranteed.Index != 0 && !b.Superseded && !b.Disputed && b.Cause != fleet.Behind
 }
 
 func (o *Operator) archiveTails(ctx context.Context, turns chan struct{}) {

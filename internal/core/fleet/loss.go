@@ -8,6 +8,7 @@ type Loss struct {
 	Opened   Generation `json:"opened"`
 	Override Generation `json:"override"`
 	// Kept is the history that went on. For a backup, its Base and Last are the backup's Applied.
+	// It is empty if that may be another copy's, whose positions and revisions name other writes.
 	Kept Log `json:"kept"`
 	// KeptRevision had been reached by then. Unless Kept is one entry, only Revisions says how far it went.
 	KeptRevision Revision      `json:"keptRevision"`
@@ -30,6 +31,11 @@ type Loss struct {
 	// Recovered is set only for the salvage of one log, whose generation ended in a recovery that lost nothing.
 	// It has every entry of that generation that committed.
 	Recovered Log `json:"recovered,omitzero"`
+}
+
+// Forked reports whether nothing says which of the volumes' writes were kept.
+func (l Loss) Forked() bool {
+	return l.Override != 0 && len(l.Volumes) > 0 && l.Kept.Last.Index == 0 && l.KeptRevision == 0
 }
 
 // For returns the loss as it bears on a log that ends at last.
@@ -95,10 +101,15 @@ func (all Losses) After(c Certificate, retired ...VolumeID) Losses {
 	if c.Override == nil {
 		return all
 	}
+	forked := l.Forked()
 	l.Override, l.Disputed = c.Generation, l.Disputed || c.Case.Disputed
-	if b := c.Origin.Backup; b != nil {
+	switch b := c.Origin.Backup; {
+	case b != nil && c.Override.Block.Cause == Behind:
+		l.Kept, l.KeptRevision, l.Chosen = Log{}, 0, ""
+	case forked && (b != nil || c.Origin.Log.Base.Term.Generation() > l.Opened): // it still goes on from the store's history
+	case b != nil:
 		l.Kept, l.KeptRevision, l.Chosen = Log{Base: b.Applied, Last: b.Applied}, b.Revision, ""
-	} else if c.Origin.Log.Base.Term.Generation() <= l.Opened || l.Kept.Last.Index == 0 { // else it was rewritten from the last one's
+	case c.Origin.Log.Base.Term.Generation() <= l.Opened || l.Kept.Last.Index == 0: // else it was rewritten from the last one's
 		l.Kept, l.KeptRevision = c.Origin.Log, c.Override.Block.GuaranteedRevision
 		if l.Disputed {
 			l.Chosen = c.Origin.Source

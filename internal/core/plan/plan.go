@@ -44,6 +44,9 @@ func Next(o Observation, memory Memory) Decision {
 func next(o Observation, memory Memory) Decision {
 	heard := o.Volumes
 	o.Volumes = withoutLeaving(heard)
+	if o.Cluster.BehindStore() { // the backup may be of another history, so its position says nothing of the members'
+		o.Backup = nil
+	}
 	if o.Zones == nil {
 		o.Zones = zonesOf(o.Machines)
 	}

@@ -78,7 +78,7 @@ func Salvage(dataDir string, loss fleet.Loss, w io.Writer) error {
 		if db, err = etcddb.CoverageOf(c.db.Path, loss, *c.disk); err != nil {
 			return err
 		}
-		if err := boltfile.View(c.db.Path, func(b *boltfile.File) error { return salvageKeys(b, db.Above, out) }); err != nil {
+		if err := boltfile.View(c.db.Path, func(b *boltfile.File) error { return salvageKeys(b, db.Above, loss.Forked(), out) }); err != nil {
 			return err
 		}
 	}
@@ -111,7 +111,7 @@ func newLines(w io.Writer) *json.Encoder {
 	return out
 }
 
-func salvageKeys(b *boltfile.File, above fleet.Revision, out *json.Encoder) error {
+func salvageKeys(b *boltfile.File, above fleet.Revision, mayBeKept bool, out *json.Encoder) error {
 	return etcddb.EachRow(b, above, func(revision fleet.Revision, key, value []byte) error {
 		kv, deleted, err := sums.ParseRow(key, value)
 		if kv == nil {
@@ -121,7 +121,7 @@ func salvageKeys(b *boltfile.File, above fleet.Revision, out *json.Encoder) erro
 		if deleted {
 			op.Op = "delete"
 		}
-		return out.Encode(Write{From: "database", Revision: revision, Committed: true, Operation: op})
+		return out.Encode(Write{From: "database", Revision: revision, Committed: true, MayBeKept: mayBeKept, Operation: op})
 	})
 }
 

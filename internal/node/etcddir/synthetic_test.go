@@ -170,7 +170,7 @@ func FuzzDatabase(f *testing.F) {
 		copy(file[(int(page2)*4096+int(at2)%4096)%len(file):], patch2)
 		overwrite(t, walfile.Locate(dir).DB(), file)
 		requireCoherent(t, dir)
-		_ = boltfile.View(walfile.Locate(dir).DB(), func(b *boltfile.File) error { return salvageKeys(b, 30, json.NewEncoder(io.Discard)) })
+		_ = boltfile.View(walfile.Locate(dir).DB(), func(b *boltfile.File) error { return salvageKeys(b, 30, false, json.NewEncoder(io.Discard)) })
 	})
 }
 

@@ -66,6 +66,8 @@ func (s *sifter) sift(e walfile.Entry, commit fleet.Index) error {
 func (s *sifter) unlisted(at fleet.Position, committed bool) bool {
 	log, noted := s.loss.Kept, s.loss.Revisions
 	switch {
+	case s.loss.Forked():
+		return true
 	case at.Term < log.Last.Term: // this is the deposed leader's log, and the second proposal may be anywhere in the kept one
 		return !committed
 	case s.joined, noted.AllRequests && etcddb.CanMatch(noted.Requests):

@@ -113,7 +113,7 @@ func (o *Operator) lacks(ctx context.Context, c fleet.Cluster, end fleet.Positio
 			return true
 		}
 		_, err := ask(ctx, archiveTimeout, api.FlushArchive, o.Agents, o.hints.machine(m.Machine).Agent, c.Identity(m))
-		return fleet.ReasonOf(err) == fleet.Diverged || fleet.ReasonOf(err) == fleet.RolledBack
+		return fleet.ReasonOf(err) == fleet.Diverged || fleet.ReasonOf(err) == fleet.RolledBack && !o.followerAgrees(ctx, c, m)
 	}
 	return false
 }

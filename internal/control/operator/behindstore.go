@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -101,13 +102,19 @@ func (o *Operator) lacks(ctx context.Context, c fleet.Cluster, end fleet.Positio
 	if end.Index == 0 || end.Term.Generation() > plan.LastStoredGeneration {
 		return false
 	}
+	// The reports say only whom to ask first, since they may be from before an election.
+	var likeliest []fleet.Member
 	for _, m := range c.Members {
-		if seen := o.hints.sighting(m.Machine, m.Volume); !seen.Known || !seen.Leads {
-			continue
+		if o.hints.sighting(m.Machine, m.Volume).Leads {
+			likeliest = slices.Insert(likeliest, 0, m)
+		} else {
+			likeliest = append(likeliest, m)
 		}
+	}
+	for _, m := range likeliest {
 		// One that commits an entry now has all that were committed before, so it does not merely lag.
 		s, _ := ask(ctx, archiveTimeout, api.LookMember, o.Members, m.Address.Control, api.LookRequest{Identity: c.Identity(m), Prove: archiveTimeout / 2})
-		if !s.Proved {
+		if !s.Proved || s.Leader != m.ID {
 			continue
 		} else if end.Compare(fleet.Position{Term: s.Term, Index: max(s.Commit, s.Applied)}) > 0 {
 			return true

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/access"
 )
@@ -22,17 +23,23 @@ func blockedAheadOfItsStore(t *testing.T) (u user, last int64, mend, revive func
 	mark, away := filepath.Join(store, "requorum-store.txt"), filepath.Join(t.TempDir(), "mark")
 	require.NoError(t, os.Rename(mark, away))
 	last = u.put(u.etcd(), "last")
+	var past fleet.Index // each look commits an entry, which followers may not show yet, so the goal is taken once
 	u.eventually(func(t *assert.CollectT) {
 		look := report[access.Explanation](t, u, "explain", "shop")
 		require.GreaterOrEqual(t, int64(look.GuaranteedRevision), last)
-		for _, line := range look.Volumes {
-			require.Equal(t, look.GuaranteedIndex, line.Commit)
+		past = look.GuaranteedIndex
+	})
+	u.eventually(func(t *assert.CollectT) {
+		for _, line := range report[access.Explanation](t, u, "explain", "shop").Volumes {
+			require.GreaterOrEqual(t, line.Commit, past)
 		}
 	})
+	u.run("pause", "shop", "--reason", "the first member is not replaced before the second dies")
 	dead := report[access.Explanation](t, u, "explain", "shop").Record.Members[:2]
 	for _, m := range dead {
 		u.run("sim", "kill", string(m.Machine), "--volumes", "unreachable")
 	}
+	u.run("resume", "shop")
 	u.await(message.Blocked, 1)
 	u.eventually(func(t *assert.CollectT) {
 		block := report[access.Explanation](t, u, "explain", "shop").Record.Blocked

@@ -307,7 +307,7 @@ func (t *attempt) listOld(ctx context.Context, r adoption.Record) (_ []adoption.
 		return t.old.members(ctx)
 	}
 	if t.seats == nil {
-		seats, err := newSeats(r, t.tap, t.dir)
+		seats, err := newSeats(ctx, r, t.tap, t.dir)
 		if err != nil {
 			return nil, err
 		}

@@ -56,10 +56,10 @@ type dismissal struct {
 
 func hexadecimal(id uint64) string { return strconv.FormatUint(id, 16) }
 
-func (d *dismissal) open(r adoption.Record) (err error) {
+func (d *dismissal) open(ctx context.Context, r adoption.Record) (err error) {
 	if d.server != nil {
 		return nil
-	} else if d.peerPorts, err = newPeerPorts(r); err != nil {
+	} else if d.peerPorts, err = newPeerPorts(ctx, r); err != nil {
 		return err
 	}
 	l, url, err := d.listen()
@@ -91,11 +91,11 @@ func (d *dismissal) stopAll(ctx context.Context, r adoption.Record) {
 	if d.left = r.OldPeers; d.began.IsZero() {
 		d.began = time.Now()
 	}
-	if len(d.left) == 0 || d.open(r) != nil {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, dismissWithin)
 	defer cancel()
+	if len(d.left) == 0 || pace.Poll(ctx, func() (bool, error) { return d.open(ctx, r) == nil, nil }) != nil {
+		return
+	}
 	var stopping sync.WaitGroup
 	left := slices.Clone(d.left)
 	for i, peer := range d.left {

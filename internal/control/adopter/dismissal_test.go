@@ -1,6 +1,8 @@
 package adopter
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +10,7 @@ import (
 	"net/url"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -76,6 +79,28 @@ func (l *lone) stopped() bool {
 	}
 }
 
+// patient ends a loop of tries that will never succeed.
+func patient(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func TestAnOldPeerWhoseNameIsGoneKeepsNoOtherRunning(t *testing.T) {
+	t.Parallel()
+	old := startLone(t)
+	old.fence(t, "")
+	const gone = "http://no..such:2380" // which is refused before any name server is asked
+	old.record.OldPeers = append([]string{gone}, old.record.OldPeers...)
+	var d dismissal
+	defer d.close()
+	for ctx := patient(t); !old.stopped(); {
+		require.NoError(t, cmp.Or(d.open(ctx, old.record), ctx.Err()))
+		d.stopAll(ctx, old.record)
+	}
+	require.Contains(t, d.left, gone)
+}
+
 func TestAnOldMemberThatMissesTheCutoverIsStoppedOnItsReturn(t *testing.T) {
 	t.Parallel()
 	old := startLone(t)
@@ -95,8 +120,8 @@ func TestAnOldMemberThatMissesTheCutoverIsStoppedOnItsReturn(t *testing.T) {
 	old.cutOff.Store(false)
 	next := s.attempt() // of another operator, which has only the record
 	defer next.dismissal.close()
-	for !s.cached("shop").Idle(s.cluster("shop")) {
-		require.NoError(t, next.open(t.Context()))
+	for ctx := patient(t); !s.cached("shop").Idle(s.cluster("shop")); {
+		require.NoError(t, cmp.Or(next.open(ctx), ctx.Err()))
 	}
 	require.True(t, old.stopped())
 	require.False(t, s.cached("shop").Stranded)
@@ -108,8 +133,9 @@ func TestAClusterThatTheSeatsDoNotFenceIsNotStopped(t *testing.T) {
 	old := startLone(t)
 	a := startShop(t, old.record, api.CopyState{Copy: new(adoption.Copy)}).attempt()
 	defer a.dismissal.close()
-	for a.record().Owner != "" {
-		_ = a.open(t.Context()) // it asks again if the member is slow
+	for ctx := patient(t); a.record().Owner != ""; {
+		require.NoError(t, ctx.Err())
+		_ = a.open(ctx) // it asks again if the member is slow
 	}
 	require.False(t, old.stopped())
 }

@@ -78,7 +78,7 @@ func (a *Adopter) viewDismissed(ctx context.Context, c fleet.Cluster, r *adoptio
 		return nil
 	}
 	r.OldID, r.OldPeers, r.Version = old.ID, old.Peers, old.Version
-	peers, err := newPeerPorts(*r)
+	peers, err := newPeerPorts(ctx, *r)
 	if err != nil {
 		return nil
 	}

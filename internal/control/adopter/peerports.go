@@ -15,6 +15,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -23,6 +25,9 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/oldetcd"
 )
+
+// stragglers is how long the other old members are waited for, once one has answered.
+const stragglers = 100 * time.Millisecond
 
 // peerPorts is how this operator and the old members' peer ports reach each other.
 type peerPorts struct {
@@ -35,17 +40,15 @@ type peerPorts struct {
 	client *http.Client
 }
 
-func newPeerPorts(r adoption.Record) (*peerPorts, error) {
+func newPeerPorts(ctx context.Context, r adoption.Record) (*peerPorts, error) {
 	first, err := url.Parse(r.OldPeers[0])
 	if err != nil {
 		return nil, err
 	}
-	route, err := net.Dial("udp", first.Host) // which sends nothing
+	ip, err := routeTo(ctx, r.OldPeers)
 	if err != nil {
 		return nil, fleet.Refuse(fleet.OutOfReach, "there is no route to the old cluster's peer port: %v", err)
 	}
-	defer route.Close()
-	ip := route.LocalAddr().(*net.UDPAddr).IP
 	p := &peerPorts{oldID: r.OldID, host: ip.String(), secure: first.Scheme == "https"}
 	if p.secure {
 		peer, client := r.Source.Peer, r.Source.Client
@@ -57,6 +60,40 @@ func newPeerPorts(r adoption.Record) (*peerPorts, error) {
 	p.config, err = oldetcd.TLS(p.keys)
 	p.client = &http.Client{Transport: &http.Transport{TLSClientConfig: p.config}, Timeout: callTimeout}
 	return p, err
+}
+
+// routeTo returns this host's address on the way to the first of the peers that has a route. A dead one's name may be gone,
+// or its look-up may hang, so all are looked up at once.
+func routeTo(ctx context.Context, peers []string) (net.IP, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ips, failures := make([]net.IP, len(peers)), make([]error, len(peers))
+	var looking sync.WaitGroup
+	for i, peer := range peers {
+		looking.Go(func() {
+			if ips[i], failures[i] = localAddressFor(ctx, peer); failures[i] == nil {
+				time.AfterFunc(stragglers, cancel)
+			}
+		})
+	}
+	looking.Wait()
+	if i := slices.Index(failures, nil); i >= 0 {
+		return ips[i], nil
+	}
+	return nil, failures[0]
+}
+
+func localAddressFor(ctx context.Context, peer string) (net.IP, error) {
+	u, err := url.Parse(peer)
+	if err != nil {
+		return nil, err
+	}
+	route, err := new(net.Dialer).DialContext(ctx, "udp", u.Host) // which sends nothing
+	if err != nil {
+		return nil, err
+	}
+	defer route.Close()
+	return route.LocalAddr().(*net.UDPAddr).IP, nil
 }
 
 // certify returns keys for a peer at an address: those that it is given, or new ones if those are an authority's.
@@ -134,7 +171,6 @@ func (p *peerPorts) view(ctx context.Context, peer string) (listed []adoption.Me
 
 // widestView returns the one in which the most seats vote. While the old cluster has no quorum, it may be waiting for those.
 func (p *peerPorts) widestView(ctx context.Context, r adoption.Record) (widest adoption.Membership) {
-	const stragglers = 100 * time.Millisecond
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	views := make(chan adoption.Membership, len(r.OldPeers))

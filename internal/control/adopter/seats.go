@@ -60,8 +60,8 @@ type seat struct {
 	peers     map[fleet.MemberID][]string
 }
 
-func newSeats(r adoption.Record, t *tap, dir string) (*seats, error) {
-	ports, err := newPeerPorts(r)
+func newSeats(ctx context.Context, r adoption.Record, t *tap, dir string) (*seats, error) {
+	ports, err := newPeerPorts(ctx, r)
 	if err != nil {
 		return nil, err
 	}

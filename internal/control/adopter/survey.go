@@ -152,7 +152,7 @@ func (a *Adopter) checkSpace(spec fleet.Spec, bytes int64) error {
 }
 
 func checkPeerPorts(ctx context.Context, r adoption.Record) error {
-	peers, err := newPeerPorts(r)
+	peers, err := newPeerPorts(ctx, r)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 // been down too. It has only an end if the record has the cluster down, and every agent that is heard has started since.
 func Outage(c fleet.Cluster, now time.Time, sight Sight) fleet.Span {
 	spans := make([]fleet.Span, 0, len(c.Members))
+	var found []time.Time
 	heard, sawBeginning, firstServed := false, false, now.UTC()
 	for _, m := range c.Members {
 		if m.Role != fleet.Voter {
@@ -25,9 +26,13 @@ func Outage(c fleet.Cluster, now time.Time, sight Sight) fleet.Span {
 				firstServed = span.To
 			}
 		}
-		spans = append(spans, span)
+		if seen.Found && !span.To.IsZero() {
+			found = append(found, span.To)
+		} else {
+			spans = append(spans, span)
+		}
 	}
-	common := fleet.CommonSpan(spans)
+	common := fleet.CommonSpan(spans, found)
 	if n := len(c.Openings); n > 0 { // the cluster had other voters before, which may have served
 		common = common.Since(c.Openings[n-1].At)
 	}

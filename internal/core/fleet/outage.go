@@ -46,7 +46,11 @@ type Outage struct {
 }
 
 // CommonSpan returns when no voter served, given the latest span of each. It is zero if they show no such time.
-func CommonSpan(voters []Span) (common Span) {
+// Of other voters it is only known when they were found serving. That ends an outage, but does not show one.
+func CommonSpan(voters []Span, found []time.Time) (common Span) {
+	if len(found) > 0 {
+		common.To = slices.MinFunc(found, time.Time.Compare)
+	}
 	for _, s := range voters {
 		if s.From.After(common.From) {
 			common.From = s.From
@@ -63,7 +67,7 @@ func CommonSpan(voters []Span) (common Span) {
 			back++
 		}
 	}
-	if common.From.IsZero() || !common.To.IsZero() && (back < Majority(len(voters)) || !common.To.After(common.From)) {
+	if common.From.IsZero() || !common.To.IsZero() && (back < Majority(len(voters)+len(found)) || !common.To.After(common.From)) {
 		return Span{}
 	}
 	return common

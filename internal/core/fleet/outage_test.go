@@ -33,7 +33,7 @@ func TestAnOutageIsWhenNoVoterServed(t *testing.T) {
 		"one came back, and two are unheard":   {[]Span{span(100, 260), span(101, 0), span(100, 0)}, Span{}},
 		"one died after an old outage":         {[]Span{span(100, 200), span(100, 200), span(900, 0)}, Span{}},
 	} {
-		require.Equal(t, c.want, CommonSpan(c.voters), name)
+		require.Equal(t, c.want, CommonSpan(c.voters, nil), name)
 	}
 }
 

@@ -84,6 +84,7 @@ type agent struct {
 	notes     *notes
 	ledger    *holder.Holder
 	deletions deletions
+	served    *servedFile
 	keeper    *keeper.Keeper
 	sharer    *sharer
 	reporters []signal
@@ -170,6 +171,8 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	if err := errors.Join(a.adopt(), a.scan(false)); err != nil {
 		return err
 	}
+	a.served = servedIn(a.Machine.State())
+	a.recallService()
 	calls, links := a.routes(), rpc.NewLinkClient(creds, pki.Operator)
 	for i := range c.ReportTo {
 		a.tasks.Go(func() { a.report(i, links, calls) })
@@ -285,6 +288,7 @@ func (a *agent) keepTime() {
 			} else {
 				a.getOverLosses()
 			}
+			a.saveService()
 		}
 	})
 	ticker := reporting.NewBeat()

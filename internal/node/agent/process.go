@@ -204,6 +204,7 @@ func (a *agent) adoptOne(p *process) {
 	p.Tuning.Outdated = !sameProgram(filepath.Join("/proc", strconv.Itoa(p.pid), "exe"), a.Binary)
 	slog.Info("adopted", "volume", s.id, "member", p.Identity().Member, "pid", p.pid)
 	p.needsPermit = a.seals.lost || a.notes.lost || a.floors.file.lost
+	a.locked(func() { s.service.adopt() })
 	a.supervise(s, p, spared)
 }
 

@@ -19,13 +19,29 @@ type service struct {
 	from, to api.Stamp
 	// refuses is set while its member answers no client, whatever its leader and its lease.
 	refuses bool
+	// adopted is set if its member outlived the last agent, and missed once it has been seen not to serve.
+	adopted, missed bool
 }
+
+func (s *service) adopt() { s.adopted = true }
+
+// recall takes the last agent's word, unless the member outlived that, and so may have served since.
+func (s *service) recall(last time.Time) {
+	if !s.adopted && s.last.IsZero() {
+		s.last = last
+	}
+}
+
+// found reports whether its latest break is only the time before this agent, which found the member serving.
+func (s *service) found() bool { return s.adopted && !s.missed && s.from == 0 && s.to != 0 }
 
 // see takes a member's state, and the one before it. It serves nobody while it is barred, or applies nothing of what is committed.
 func (s *service) see(self fleet.MemberID, old, state message.MemberState, now time.Time) {
 	barred, waits := state.Corrupt || state.Barred, state.Applied < state.Commit && state.Applied == old.Applied
 	if state.Serving(self) && !state.Alarm && !state.Frozen && !barred && !waits {
 		s.served(now.Add(-state.Quiet))
+	} else if s.last.IsZero() {
+		s.missed = true
 	}
 	s.refuses = barred || waits && now.Sub(s.last) >= leastBreak
 }
@@ -33,6 +49,8 @@ func (s *service) see(self fleet.MemberID, old, state message.MemberState, now t
 func (s *service) served(now time.Time) {
 	if now.Sub(s.last) >= leastBreak {
 		s.from, s.to = api.StampOf(s.last), api.StampOf(now)
+	} else if s.to == 0 { // its machine restarted quickly
+		s.to = api.StampOf(now)
 	}
 	if now.After(s.last) {
 		s.last = now

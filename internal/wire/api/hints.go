@@ -65,6 +65,7 @@ func whole(f *fields, h *VolumeHint) {
 	flagField(f, 64, &h.Exited)
 	numberField(f, 70, &h.LeaseBound)
 	numberField(f, 90, &h.CertificateEnds)
+	flagField(f, 91, &h.Found)
 }
 
 // MarshalText packs the hints.

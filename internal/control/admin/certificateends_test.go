@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
@@ -64,4 +66,39 @@ func TestStatusNamesCertificatesThatHaveRunOut(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, view.Machines[0].Why, "run out")
 	require.Empty(t, view.Machines[1].Why)
+}
+
+func TestAnOperatorThatDidNotSignARenewalReportsItsEnd(t *testing.T) {
+	const day = 24 * time.Hour
+	synctest.Test(t, func(t *testing.T) {
+		authority, err := pki.CreateAuthority(t.TempDir())
+		require.NoError(t, err)
+		key, err := pki.Dir(t.TempDir()).PublicKey()
+		require.NoError(t, err)
+		held, err := authority.Sign(key, pki.Identity{Role: pki.Agent, Name: "a"})
+		require.NoError(t, err)
+		connected, _, err := pki.ReadCertificate(held.Cert)
+		require.NoError(t, err)
+		time.Sleep(61 * day)
+		held, err = authority.Renew(key, connected)
+		require.NoError(t, err)
+		renewed, _, err := pki.ReadCertificate(held.Cert)
+		require.NoError(t, err)
+		time.Sleep(16 * day)
+		reportsTheNewEnd := func(callers *Callers) (err error) {
+			if callers.note(connected, time.Now()) {
+				callers.note(renewed, time.Now())
+			}
+			callers.collect(time.Now(), func(_ *prometheus.Desc, end int, _ ...string) {
+				if int64(end) != renewed.NotAfter.Unix() {
+					err = fmt.Errorf("it reports an end in %v", time.Until(time.Unix(int64(end), 0)))
+				}
+			})
+			return err
+		}
+		var signer, other Callers
+		signer.NoteRenewal(held)
+		require.NoError(t, reportsTheNewEnd(&signer))
+		known.Bug{Name: "only-the-signer-knows-of-a-renewal", Symptom: "an end in 312h"}.Always(t, reportsTheNewEnd(&other))
+	})
 }

@@ -1,12 +1,14 @@
 package reconcile
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
 )
 
 func TestOnlyANewSpecLeavesALookStanding(t *testing.T) {
@@ -54,4 +56,25 @@ func TestAnEditThatOvertakesAWriteCostsARecoveryNoLook(t *testing.T) {
 			require.Empty(t, take[Write](g), name)
 		}
 	}
+}
+
+func TestAnEditLeavesAnOverridesLookStanding(t *testing.T) {
+	writesOnTheEdit := func(override *fleet.Override) error {
+		g := newRig(t)
+		g.record.Override = override
+		g.decision = closes(g)
+		g.lose(detect.Suspect, "a", "b")
+		g.sightings["c"].Alarm = true
+		g.step(Start{})
+		g.beginLook()
+		g.record = &Record{g.record.Clone(), 2}
+		g.record.Spec.Priority++
+		g.step(alarmed(one[AskAgent](g)))
+		if writes := take[Write](g); len(writes) != 1 || writes[0].Next.Version != 2 {
+			return errors.New("the edit has voided the look")
+		}
+		return nil
+	}
+	require.NoError(t, writesOnTheEdit(nil))
+	known.Bug{Name: "edits-starve-an-override", Symptom: "has voided the look"}.Always(t, writesOnTheEdit(&fleet.Override{}))
 }

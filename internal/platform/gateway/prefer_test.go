@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 )
 
@@ -157,4 +159,16 @@ func TestAMemberThatRefusesConnectionsIsPassedOver(t *testing.T) {
 	closed.Zones = route.Zones
 	b.start(Config{Zone: "a"}, closed)
 	require.Equal(t, "far", reached(b.dial(closed.Listen)))
+}
+
+func TestAGatewayOutsideAZoneThatOnlyStallsKeepsItsConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		z := newZoned(t, "", "a", "b", "c")
+		stalled, survivor := z.members[0], z.members[1]
+		z.picks()
+		connections := stalled.connections
+		z.hearNews(survivor, api.News{Readiness: api.IsReady, Down: []string{"0"}})
+		z.pass(2 * tick)
+		known.Bug{Name: "a-stall-cuts-other-zones-connections", Symptom: context.Canceled.Error()}.Always(t, connections.Err())
+	})
 }

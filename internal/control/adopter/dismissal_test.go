@@ -21,8 +21,12 @@ import (
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/lab/known"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
 )
+
+// The first ledger would otherwise set the size while an old member reads it.
+func init() { walfile.UseSmallSegments() }
 
 // lone is an old cluster of one stock member, whose peer port can be cut off.
 type lone struct {

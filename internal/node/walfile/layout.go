@@ -27,8 +27,12 @@ const (
 )
 
 // UseSmallSegments lowers the space that etcd preallocates for its log, from 128 MB a member. Call
-// it once, before the process starts an etcd or rewrites a directory.
-func UseSmallSegments() { wal.SegmentSizeBytes = SegmentBytes }
+// it before the process starts an etcd or rewrites a directory. Later calls write nothing.
+func UseSmallSegments() {
+	if wal.SegmentSizeBytes != SegmentBytes {
+		wal.SegmentSizeBytes = SegmentBytes
+	}
+}
 
 // IDs say whose log a directory holds.
 type IDs struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"k8s.io/apimachinery/pkg/api/meta"
 
 	"requorum/internal/control/admin"
 	"requorum/internal/core/adoption"
@@ -80,6 +81,18 @@ func (a *adopting) delete() {
 	if remove[EtcdCluster](a.server, "shop"); !isGone[EtcdCluster](a.server, "shop") {
 		a.respec(func(*ClusterSpec) {})
 	}
+}
+
+func TestAnAdoptionsFirstStatusHasItsConditions(t *testing.T) {
+	a := startAdopting(t, deleteData, "Follow", "uid-shop")
+	a.change(func(r *adoption.Record) { *r = adoption.Record{} })
+	a.add(resourceOf("next", map[string]any{"adopt": map[string]any{"from": []any{"http://192.0.2.1:2379"}}}))
+	_, err := a.orderOnce(t.Context(), stored[EtcdCluster](a.server, "next"))
+	require.NoError(t, err)
+	status := stored[EtcdCluster](a.server, "next").Status
+	require.EqualValues(t, adoption.Copying, status.Adoption.Stage)
+	require.True(t, meta.IsStatusConditionTrue(status.Conditions, "Synced"))
+	require.True(t, meta.IsStatusConditionFalse(status.Conditions, "Available"))
 }
 
 func TestAnAbortedObjectLeavesALaterAdoptionOfItsNameAlone(t *testing.T) {

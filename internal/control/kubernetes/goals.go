@@ -14,6 +14,7 @@ import (
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -59,10 +60,14 @@ func (c *Controller) orderOnce(ctx context.Context, cached *EtcdCluster) (time.D
 		if own.Stage != "" {
 			now.Status.show(own)
 		}
+		var problem error
 		if refusal != nil {
-			now.Status.Adoption.Refusal = wordsOf(refusal)
+			now.Status.Adoption.Refusal, problem = wordsOf(refusal), errors.New(wordsOf(refusal))
 		} else {
 			now.Status.Adoption.Refusal, now.Status.Adoption.OrderedGeneration = "", cluster.Generation
+		}
+		if len(now.Status.Conditions) == 0 { // this may be its first status
+			now.Status = describe(now.Status, message.Summary{}, nil, problem)
 		}
 		return c.kube.Status().Update(ctx, now)
 	}))

@@ -188,7 +188,7 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 	case *pb.LeaseGrantRequest:
 		return m.grantInTime(ctx, func() (any, error) { return m.gate.Unary(ctx, req, info, m.node.sureOfOutcome(m.withLogin(handler))) })
 	case *pb.DefragmentRequest:
-		handler = m.withLogin(m.defragmentAll(m.defragmentFor(handler)))
+		handler = m.withLogin(m.defragmentAll(m.defragmentFor(info.Server, handler)))
 	default:
 		handler = m.node.sureOfOutcome(m.withLogin(handler))
 	}

@@ -51,7 +51,7 @@ type disk struct {
 }
 
 // describe fills in what the disk says. It waits only a moment, since the disk may hang, and the
-// database is locked for as long as a snapshot takes to apply, or a defragmentation to end.
+// database is locked for as long as a snapshot takes to apply.
 func (d *disk) describe(n *node, s *message.MemberState) {
 	d.await(&d.measuring, func() { d.measure(n) })
 	d.await(&d.reading, d.read)

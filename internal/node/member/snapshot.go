@@ -163,9 +163,10 @@ func (m *member) withTurnAndRoom(ctx context.Context, defragment func() error) e
 	})
 }
 
-func (m *member) defragmentFor(handler grpc.UnaryHandler) grpc.UnaryHandler {
+func (m *member) defragmentFor(service any, handler grpc.UnaryHandler) grpc.UnaryHandler {
 	return func(ctx context.Context, req any) (reply any, err error) {
 		err = m.withTurnAndRoom(ctx, func() (err error) {
+			etcdhooks.DefragmentBy(service, m.node.defragment)
 			reply, err = handler(ctx, req)
 			return err
 		})

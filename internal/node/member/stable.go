@@ -104,7 +104,7 @@ func (m *member) defragmentForPeer(ctx context.Context, ref peerRef) (none rpc.N
 		if last := m.upkeep.packedAt; last != nil && *last == compacted && room.Used >= room.File/10*9 {
 			return nil
 		}
-		if err := m.node.Defragment(); err != nil {
+		if err := m.node.defragment(); err != nil {
 			return err
 		}
 		m.upkeep.packedAt = &compacted

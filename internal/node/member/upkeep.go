@@ -95,8 +95,11 @@ func (m *member) disarm(ctx context.Context, aged []fleet.MemberID) {
 	}
 }
 
-// defragment gives its clients to the other members first, since etcd answers none while it rewrites its
-// file. It goes on voting and logging meanwhile. It returns when it takes clients again.
+// defragment passes by etcd's own, which keeps the server locked throughout.
+func (n *node) defragment() error { return n.sums.Backend().Defrag() }
+
+// defragment gives its clients to the other members first, since the copy keeps its disk busy.
+// It goes on voting and applying meanwhile. It returns when it takes clients again.
 func (m *member) defragment(ctx context.Context, id fleet.Identity) (none rpc.None, _ error) {
 	if err := m.expectBooted(id); err != nil {
 		return none, err
@@ -123,7 +126,7 @@ func (m *member) defragment(ctx context.Context, id fleet.Identity) (none rpc.No
 	m.stop(context.WithoutCancel(ctx))
 	m.closeClientPort(context.WithoutCancel(ctx)) // also if the gate is shut just now, since it ends tenants' downloads
 	// A backup that has stalled ends within that time. One that is only slow must not keep the client port closed.
-	err := m.withRoom(context.WithoutCancel(ctx), 2*bodyTimeout, m.node.Defragment)
+	err := m.withRoom(context.WithoutCancel(ctx), 2*bodyTimeout, m.node.defragment)
 	m.upkeep.defragmenting.Unlock()
 	turn.End()
 	if err != nil {

@@ -35,6 +35,11 @@ type Backend struct {
 	closed  bool
 	// replaced is set with it if the server has another backend, while the shared reader is locked too.
 	replaced atomic.Bool
+	// holdInstalls takes no snapshot from a leader until resume, and reports whether one has come that may yet be installed.
+	holdInstalls func() (resume func(), expected bool)
+	// defragmenting is held while packed is being made. The batch's lock guards that.
+	defragmenting sync.Mutex
+	packed        *packedCopy
 }
 
 // Size is that of the database in use. etcd's services keep the backend that they were made with, also once
@@ -51,6 +56,7 @@ func (b *Backend) Size() int64 {
 // etcd's interfaces have no room for an error.
 func Wrap(raw backend.Backend, t *Table, fail func(error)) *Backend {
 	b := &Backend{Backend: raw, Table: t, fail: fail, applying: func() uint64 { return 0 }}
+	b.holdInstalls = func() (func(), bool) { return func() {}, false }
 	tx := raw.BatchTx()
 	b.batch = batchTx{BatchTx: tx, writer: writeTx{checked{b, tx, reader{}}, tx}, published: t.end}
 	b.shared = readTx{b: b, tx: raw.ReadTx()}
@@ -70,9 +76,13 @@ func (b *Backend) beforeCommit(etcds backend.Hooks, tx backend.UnsafeReadWriter)
 		etcds.OnPreCommitUnsafe(b.batch.writer)
 	}
 	b.mu.Lock()
-	defer b.mu.Unlock()
 	tx.UnsafePut(ownBucket{}, digestKey, b.digest.encode())
 	clear(b.earlier)
+	b.mu.Unlock()
+	if c := b.packed; c != nil && c.atCommit != nil {
+		b.packed = nil
+		c.atCommit()
+	}
 }
 
 func (b *Backend) must(err error) {
@@ -303,6 +313,9 @@ func (w writeTx) UnsafeDelete(bucket backend.Bucket, key []byte) {
 	w.b.mu.Lock()
 	if isKeys(bucket) {
 		w.b.must(w.b.deleteKey(key))
+		if c := w.b.packed; c != nil {
+			c.deleted = append(c.deleted, bytes.Clone(key))
+		}
 	} else {
 		w.b.delete(bucket.String(), key)
 	}

@@ -37,7 +37,7 @@ func TestDamageIsFoundUnlessItChangesNoRow(t *testing.T) {
 	path := newPath(t)
 	s := summed(t, path).fill(600, 40).fill(20, 9000)
 	<-s.compact(s.Rev())
-	require.NoError(t, s.backend.Defrag()) // which leaves no earlier root page: that is the next test
+	require.NoError(t, s.backend.(*Backend).Backend.Defrag()) // which leaves no earlier root page: that is the next test
 	s.close()
 	sound, err := os.ReadFile(path)
 	require.NoError(t, err)

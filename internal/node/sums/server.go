@@ -34,8 +34,10 @@ type Guard struct {
 
 	// receiving is held while a snapshot's file is checked. Raft may be sent the same one twice.
 	receiving sync.Mutex
-	received  atomic.Pointer[proof]
-	unpacked  atomic.Pointer[proof]
+	// awaited is the latest entry of a snapshot that Raft has been given. receiving guards it.
+	awaited  fleet.Index
+	received atomic.Pointer[proof]
+	unpacked atomic.Pointer[proof]
 }
 
 // Backend returns the one in use.
@@ -106,6 +108,10 @@ func (g *Guard) wrap(raw backend.Backend, p *proof) *Backend {
 	b := Wrap(raw, p.table, g.Fail)
 	b.applying = etcdhooks.ConsistentIndex(g.server).ConsistentIndex
 	b.inUse, b.cramped = g.Backend, g.Cramped
+	b.holdInstalls = func() (func(), bool) {
+		g.receiving.Lock()
+		return g.receiving.Unlock, g.awaited > fleet.Index(b.applying())
+	}
 	g.current.Store(b)
 	return b
 }
@@ -142,6 +148,7 @@ func (g *Guard) receive(at fleet.Index) error {
 		return errors.Join(err, os.Remove(path)) // or etcd would keep it in place of the next one sent
 	} else if err == nil {
 		g.received.Store(&p)
+		g.awaited = max(g.awaited, at)
 	}
 	return err
 }

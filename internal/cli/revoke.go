@@ -23,16 +23,19 @@ func init() { register(revokeCommand) }
 
 func revokeCommand(g *globals) *cobra.Command {
 	var certificate string
+	var withClients bool
 	cmd := &cobra.Command{
-		Use: "revoke (ROLE/NAME | --certificate FILE)", Short: "Shut a person, a gateway or a cluster's client out, for good",
+		Use: "revoke (ROLE/NAME [--with-clients] | --certificate FILE)", Short: "Shut a person, a gateway or a cluster's client out, for good",
 		Long: "Refuse every certificate of admin/NAME, provisioner/NAME, viewer/NAME or platform/NAME,\nand the tokens that such an admin made.\n" +
 			"The name can't be used again. Or refuse a client's certificate, and every other for the same key: `requorum env`\n" +
-			"then makes a new key. Every part in reach refuses at once, and the rest when they next hear from an operator.",
+			"then makes a new key. Every part in reach refuses at once, and the rest when they next hear from an operator.\n\n" +
+			"If an admin has fetched clients' certificates that still work, it revokes the admin, lists those clusters and exits 3.\n" +
+			"Give their clients new certificates, and run it again with --with-clients.",
 		Example: "  requorum revoke admin/dana\n  requorum revoke --certificate tls.crt",
 		Args:    cobra.MaximumNArgs(1), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) (err error) {
 			var id pki.Identity
-			next := "Any client's certificate that they fetched still works, until it is revoked with --certificate."
+			var next string
 			switch {
 			case (len(args) == 0) == (certificate == ""):
 				return fleet.Refuse(fleet.Invalid, "give either ROLE/NAME or --certificate")
@@ -40,23 +43,46 @@ func revokeCommand(g *globals) *cobra.Command {
 				if id, err = tenantKeyIn(certificate); err != nil {
 					return err
 				}
-				next = "Members in reach cut its clients off within a second. Others that have that key need a new one from `requorum env`."
+				next = " Members in reach cut its clients off within a second. Others that have that key need a new one from `requorum env`."
 			default:
 				role, name, _ := strings.Cut(args[0], "/")
 				id = pki.Identity{Role: pki.Role(role), Name: name}
 			}
-			all, err := access.Change(cmd.Context(), client, api.Revoke, id)
+			var cut api.CutOff
+			switch {
+			case withClients && id.Role != pki.Admin:
+				return fleet.Refuse(fleet.Invalid, "--with-clients is for admin/NAME, since only an admin can fetch a client's certificate")
+			case withClients:
+				cut, err = access.Change(cmd.Context(), client, api.RevokeWithClients, id.Name)
+			default:
+				cut.Revoked, err = access.Change(cmd.Context(), client, api.Revoke, id)
+			}
 			if err != nil {
 				return err
+			} else if id.Role == pki.Admin {
+				next = aboutClients(cut, pki.FetchedBy(client.Fleet(), id.Name))
 			}
 			if callers, err := access.Read(cmd.Context(), client, api.ListCallers, rpc.None{}); err == nil && id.Role != pki.Key {
 				fmt.Fprint(cmd.ErrOrStderr(), doubtAbout(id, callers))
 			}
-			return g.print(cmd, all, func(w io.Writer) { fmt.Fprintf(w, "Revoked %s. %s\n", oneLine(id.String()), next) })
+			return g.print(cmd, cut.Revoked, func(w io.Writer) { fmt.Fprintf(w, "Revoked %s.%s\n", oneLine(id.String()), next) })
 		}),
 	}
 	cmd.Flags().StringVar(&certificate, "certificate", "", "a client's certificate, as a PEM `FILE`")
+	cmd.Flags().BoolVar(&withClients, "with-clients", false, "also cut off every client whose certificate that admin fetched")
 	return cmd
+}
+
+// aboutClients says what has become of the certificates that a revoked admin fetched.
+func aboutClients(cut api.CutOff, fetched pki.Identity) string {
+	const earlier = " Any client's certificate that they fetched from an earlier release works until it ends, or is revoked with --certificate."
+	switch {
+	case !pki.Revoked(cut.Revoked).Has(fetched.String()): // the operator is of an earlier release
+		return " Any client's certificate that they fetched still works, until it is revoked with --certificate."
+	case cut.Any():
+		return fmt.Sprintf(" The clients' certificates that they fetched are refused, for %s. Those clients need new ones from `requorum env`.%s", cut.Whose(), earlier)
+	}
+	return earlier
 }
 
 func tenantKeyIn(path string) (none pki.Identity, _ error) {

@@ -18,40 +18,66 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-func (s *Server) revoke(ctx context.Context, id pki.Identity) ([]string, error) {
+// revokeAlone cuts no tenant off unasked. An admin may have kept a copy of each certificate that they handed out, so it does
+// not report success while any of those works.
+func (s *Server) revokeAlone(ctx context.Context, id pki.Identity) ([]string, error) {
+	cut, err := s.revoke(ctx, id, false)
+	if err == nil && cut.Any() && !pki.Revoked(cut.Revoked).Has(pki.FetchedBy(s.Authority.Fleet(), id.Name).String()) {
+		err = fleet.Refuse(fleet.Unsealed, "%s is revoked, but the clients' certificates that they fetched still work. Give those clients new ones from `requorum env`, "+
+			"and then end the old ones with `requorum revoke %[1]s --with-clients`. They are for %s", id, cut.Whose())
+	}
+	return cut.Revoked, err
+}
+
+func (s *Server) revokeWithClients(ctx context.Context, admin string) (api.CutOff, error) {
+	return s.revoke(ctx, pki.Identity{Role: pki.Admin, Name: admin}, true)
+}
+
+func (s *Server) revoke(ctx context.Context, id pki.Identity, withClients bool) (cut api.CutOff, _ error) {
 	const maxNameBytes = 256
-	revoked := []string{id.String()}
+	revoked, also := []string{id.String()}, ""
 	switch {
 	case id.Name == "" || len(id.Name) > maxNameBytes || strings.Contains(id.Name, "\n") ||
 		!id.Role.Among(pki.Admin, pki.Viewer, pki.Platform, pki.Key):
-		return nil, fleet.Refuse(fleet.Invalid, "name admin/NAME, provisioner/NAME, viewer/NAME, or platform/NAME for a gateway, or give a client's --certificate. A machine is revoked by `requorum machines remove`")
+		return cut, fleet.Refuse(fleet.Invalid, "name admin/NAME, provisioner/NAME, viewer/NAME, or platform/NAME for a gateway, or give a client's --certificate. A machine is revoked by `requorum machines remove`")
 	case pki.Revoked(revoked).Has(rpc.Caller(ctx).String()):
-		return nil, fleet.Refuse(fleet.Invalid, "you are %s, and might leave the fleet with no admin: have another revoke you", id)
+		return cut, fleet.Refuse(fleet.Invalid, "you are %s, and might leave the fleet with no admin: have another revoke you", id)
 	case id.Role == pki.Admin:
 		revoked = append(revoked, pki.Identity{Role: pki.Joining, Name: id.Name}.String()) // their tokens
+		clusters, whole, err := s.Store.FetchedBy(ctx, id.Name, s.Authority.Life)
+		if err != nil {
+			return cut, err
+		}
+		if cut.Clusters, cut.Partial = clusters, !whole; withClients || !cut.Any() { // they may be fetching one just now
+			revoked = append(revoked, pki.FetchedBy(s.Authority.Fleet(), id.Name).String())
+		}
+		if withClients {
+			also = ", and the clients' certificates that they fetched"
+		}
 	}
 	slog.Warn("asked to revoke", "identity", id, "by", rpc.Caller(ctx))
-	settings, err := s.updateSettings(doing(ctx, "revoked %s", id), func(s *fleet.Settings) (bool, error) {
+	settings, err := s.updateSettings(doing(ctx, "revoked %s%s", id, also), func(s *fleet.Settings) (bool, error) {
 		before := len(s.Revoked)
 		s.Revoked = pki.Revoked(s.Revoked).With(revoked)
 		return len(s.Revoked) > before, nil
 	})
 	if err != nil {
-		return nil, err
+		return cut, err
 	}
-	untold := s.tellMachines(ctx, id, settings.Revoked)
-	if id.Role == pki.Key {
+	cut.Revoked = settings.Revoked
+	untold := s.tellMachines(ctx, id, revoked, settings.Revoked)
+	if id.Role == pki.Key || withClients {
 		brief, cancel := context.WithTimeout(ctx, flushTimeout)
 		defer cancel()
 		if err := s.Backups.NoteRevokedClients(brief, s.Authority.Fleet(), settings.Revoked); err != nil && untold == nil {
 			untold = fleet.Refuse(fleet.OutOfReach, "the fleet refuses %s, but the backup store has not saved that, so the restore of a lost site could forget it: run this again when the store is back (%v)", id, err)
 		}
 	}
-	return settings.Revoked, untold
+	return cut, untold
 }
 
 // tellMachines returns once as many have saved a revocation as a rebuild of the ledger needs.
-func (s *Server) tellMachines(ctx context.Context, id pki.Identity, revoked pki.Revoked) error {
+func (s *Server) tellMachines(ctx context.Context, id pki.Identity, fresh, revoked pki.Revoked) error {
 	const patience, again = 30 * time.Second, time.Second // within a command's time, and long enough for a lease to bring it
 	for deadline := time.Now().Add(patience); ; time.Sleep(again) {
 		machines, err := s.Scheduler.Machines(ctx)
@@ -62,7 +88,7 @@ func (s *Server) tellMachines(ctx context.Context, id pki.Identity, revoked pki.
 				ctx, cancel := context.WithTimeout(ctx, agentPatience)
 				defer cancel()
 				_, _ = api.TellRevoked.Call(ctx, s.Agents, m.Agent, revoked) // only what it has on its disk counts
-				if held, _ := api.ListRevoked.Call(ctx, s.Agents, m.Agent, rpc.None{}); held.Has(id.String()) {
+				if held, _ := api.ListRevoked.Call(ctx, s.Agents, m.Agent, rpc.None{}); !slices.ContainsFunc(fresh, func(one string) bool { return !held.Has(one) }) {
 					saved.Add(1)
 				}
 			})

@@ -110,7 +110,8 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.SucceedFleet.Handle(mux, s.succeedFleet)
 	api.Drain.Handle(mux, s.drain)
 	s.mountMaintenance(mux)
-	api.Revoke.Handle(mux, s.revoke)
+	api.Revoke.Handle(mux, s.revokeAlone)
+	api.RevokeWithClients.Handle(mux, s.revokeWithClients)
 	api.ListCallers.Handle(mux, deps.Callers.list)
 	api.ListKept.Handle(mux, s.listKept)
 	api.StoreGivenUp.Handle(mux, s.storeGivenUp)
@@ -206,6 +207,9 @@ func (s *Server) admitTenant(ctx context.Context, req api.TenantRequest) (api.Te
 	}
 	record, err := s.get(ctx, req.Cluster)
 	if err != nil {
+		return api.TenantReply{}, err
+	}
+	if err := s.Store.NoteFetched(ctx, rpc.Caller(ctx).Name, record.Cluster, time.Now().Add(s.Authority.Life)); err != nil {
 		return api.TenantReply{}, err
 	}
 	if err := s.checkKey(ctx, req.PublicKey); err != nil {

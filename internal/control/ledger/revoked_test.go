@@ -69,3 +69,20 @@ func TestAnOperatorThatRestartsWithNoQuorumStillKnowsWhoWasRevoked(t *testing.T)
 	_, err = rebuild.Call(t.Context(), eve, b.stores[0].replica.peers["op0"], RebuildRequest{Reason: "mine", ConfirmedStopped: true})
 	require.Equal(t, fleet.Denied, fleet.ReasonOf(err), err)
 }
+
+func TestARebuiltLedgerDoesNotClaimToListAllThatAnAdminFetched(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	b.configs[0].Scheduler, b.configs[0].Lease = onlyMachines{}, time.Second
+	b.wipe(0)
+	b.start(0)
+	remote := Remote{rpc.NewClient(b.credentials(pki.Admin, "ada"), pki.Operator), []string{b.configs[0].Peers["op0"]}}
+	_, err := remote.Rebuild(t.Context(), RebuildRequest{Reason: "its disk burned"})
+	require.NoError(t, err)
+	b.ready(0)
+	for life, want := range map[time.Duration]bool{pki.DefaultLife: false, 0: true} {
+		_, whole, err := b.stores[0].FetchedBy(t.Context(), "eve", life)
+		require.NoError(t, err)
+		require.Equal(t, want, whole, life)
+	}
+}

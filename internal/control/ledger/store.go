@@ -336,7 +336,7 @@ func (s *Store) Delete(ctx context.Context, r Record) error {
 	}
 	reply, _, err := s.write(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{isAt(clusterKey(name), r.Version)},
-		Success: append(notes, deleteOp(oneKey(clusterKey(name))), deleteOp(under(certificatesOf(name))), deleteOp(oneKey(floorsKey(r.UID)))),
+		Success: append(notes, deleteOp(oneKey(clusterKey(name))), deleteOp(under(certificatesOf(name))), deleteOp(under(fetchedOf(name))), deleteOp(oneKey(floorsKey(r.UID)))),
 		Failure: []*pb.RequestOp{rangeOp(oneKey(clusterKey(name)))},
 	})
 	if err == nil && !reply.Succeeded && reply.Responses[0].GetResponseRange().Count > 0 {

@@ -26,7 +26,8 @@ const (
 	adminLife = 366 * 24 * time.Hour
 )
 
-// A member's certificate names the agent that got it, and an admin's that was renewed the day when that ends.
+// A member's certificate names the agent that got it, and a client's has its admin's FetchedBy. An admin's that was renewed
+// names the day when that ends.
 const byParameter, untilParameter = "by", "until"
 
 // Authority signs a fleet's certificates.
@@ -124,6 +125,8 @@ func (a *Authority) sign(log *slog.Logger, publicKey []byte, id Identity, hosts 
 	notes := leaf.URIs[0].Query()
 	if id.Role == Member && a.asker.Role == Agent {
 		notes.Set(byParameter, a.asker.String())
+	} else if id.Role == Tenant && a.asker.Role == Admin {
+		notes.Set(byParameter, FetchedBy(a.Fleet(), a.asker.Name).String())
 	}
 	if a.predecessor != "" {
 		notes.Set(predecessorParameter, string(a.predecessor))

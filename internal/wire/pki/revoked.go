@@ -27,6 +27,12 @@ func KeyOf(publicKey []byte) Identity {
 	return Identity{Role: Key, Name: fmt.Sprintf("%x", sum[:16])}
 }
 
+// FetchedBy names all the clients' certificates that one of a fleet's admins has fetched, so that they can be revoked together.
+// It has the form of a key's name, which every release checks, and which the backup store keeps for a lost site.
+func FetchedBy(id fleet.ID, admin string) Identity {
+	return KeyOf([]byte("fetched in " + string(id) + " by " + strings.ToLower(admin)))
+}
+
 // Revoked lists the identities that are shut out for good, as strings.
 type Revoked []string
 
@@ -40,7 +46,7 @@ func (r Revoked) With(more Revoked) Revoked {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(r, more))))
 }
 
-// Check refuses a verified certificate if its holder is revoked, or its key, or the agent that got it for a member.
+// Check refuses a verified certificate if its holder is revoked, or its key, or all that were fetched as it was.
 func (r Revoked) Check(cert *x509.Certificate) error {
 	id, err := IdentityOf(cert)
 	if err != nil || len(r) == 0 {

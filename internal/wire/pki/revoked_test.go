@@ -53,7 +53,9 @@ func TestAMembersCertificateIsRevokedWithItsMachineAndATenantsNotWithItsAdmin(t 
 	require.ErrorContains(t, check(member, machine.String()), "agent/m1 was revoked")
 	require.NoError(t, check(tenant, dana.String()))
 	require.Error(t, check(member), "the list only grows")
-	require.Error(t, check(tenant, KeyOf(key).String()))
+	require.Error(t, Revoked{KeyOf(key).String()}.Check(tenant))
+	require.NoError(t, check(tenant, FetchedBy(authority.Fleet(), "sam").String(), FetchedBy("lost", "dana").String()))
+	require.Error(t, check(tenant, FetchedBy(authority.Fleet(), "Dana").String()))
 }
 
 func TestOnlyAnAdminsCertificateStopsRenewingItselfAfterAYear(t *testing.T) {

@@ -2,12 +2,15 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
 	"requorum/internal/node/backup"
@@ -18,7 +21,14 @@ const (
 	// A cluster whose archive is late is compared with the store at once, and then every storeCheckAgain.
 	storeCheckEvery, storeCheckAgain = time.Second, 15 * time.Second
 	storeChecksAtOnce                = 16
-	claimCheckTimeout                = 20 * time.Second
+)
+
+// Why a cluster was not compared, or not blocked.
+var (
+	errNotServing   = errors.New("it is being recovered, or waits for a person")
+	errLeaderless   = errors.New("no member answers as its leader")
+	errPausedBehind = errors.New("it lacks writes that the store has, and serves until its pause ends")
+	errUnowned      = errors.New("the store does not show this installation as its owner")
 )
 
 // compareWithStore blocks the owned clusters that lack what the backup store has, and frees those that no longer do.
@@ -40,30 +50,30 @@ func (o *Operator) compareWithStore(ctx context.Context) {
 			return
 		}
 		compared = late
-		o.compareEachWithStore(ctx, due)
+		for name, err := range compareEachWithStore(ctx, due, o.compareOneWithStore) {
+			slog.Info("a cluster could not be compared with the backup store", "cluster", name, "error", err)
+		}
 	})
 }
 
-// compareAllWithStore is for a store that was just claimed. A cluster that it misses is compared once its archive is late.
-func (o *Operator) compareAllWithStore(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, claimCheckTimeout)
-	defer cancel()
-	var names []fleet.ClusterName
-	for r := range o.store.Each {
-		names = append(names, r.Spec.Name)
-	}
-	o.compareEachWithStore(ctx, names)
-}
-
-func (o *Operator) compareEachWithStore(ctx context.Context, names []fleet.ClusterName) {
+// compareEachWithStore returns why each cluster that it could not compare was not.
+func compareEachWithStore(ctx context.Context, names []fleet.ClusterName, compare func(context.Context, fleet.ClusterName) error) map[fleet.ClusterName]error {
 	var all errgroup.Group
+	var mu sync.Mutex
+	missed := map[fleet.ClusterName]error{}
 	all.SetLimit(storeChecksAtOnce)
 	for _, name := range names {
-		all.Go(func() error { return o.compareOneWithStore(ctx, name) })
+		all.Go(func() error {
+			if err := compare(ctx, name); err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				missed[name] = err
+			}
+			return nil
+		})
 	}
-	if err := all.Wait(); err != nil {
-		slog.Debug("a cluster could not be compared with the backup store", "error", err)
-	}
+	_ = all.Wait() // none fails
+	return missed
 }
 
 func (o *Operator) ownsStore(ctx context.Context) bool {
@@ -71,37 +81,70 @@ func (o *Operator) ownsStore(ctx context.Context) bool {
 	return owns
 }
 
+// compareOneWithStore fails unless the cluster goes on from what the store has, or is blocked for not doing so.
 func (o *Operator) compareOneWithStore(ctx context.Context, name fleet.ClusterName) error {
 	ctx, cancel := context.WithTimeout(ctx, 4*archiveTimeout)
 	defer cancel()
-	r, _ := o.store.Cached(name)
-	serves := r.Phase == fleet.Open && r.Unproved == nil && r.Dispute == ""
-	if r.Deleting || r.Override != nil || o.pauseOf(r.Cluster) != nil || !serves && !r.BehindStore() {
+	r, exists := o.store.Cached(name)
+	if !exists || r.Deleting || r.Inherited {
 		return nil
 	}
 	end, err := o.backups.End(ctx, backup.Cluster{Name: name, UID: r.UID})
-	if err != nil {
+	switch {
+	case err != nil:
+		return err
+	case r.BehindStore():
+		if o.pauseOf(r.Cluster) != nil || !r.LiftIfStoreEnds(end) {
+			return nil
+		}
+		return o.putCompared(ctx, r, end)
+	case end.Index == 0 || end.Term.Generation() > plan.LastStoredGeneration:
+		return nil
+	case !servesOwnHistory(r.Cluster):
+		return errNotServing
+	}
+	if lacks, err := o.lacks(ctx, r.Cluster, end); !lacks {
 		return err
 	}
-	if serves && o.lacks(ctx, r.Cluster, end) {
+	return o.blockBehindStore(ctx, r.Cluster, end)
+}
+
+func servesOwnHistory(c fleet.Cluster) bool {
+	return c.Phase == fleet.Open && c.Unproved == nil && c.Dispute == "" && c.Override == nil && !c.Deleting
+}
+
+// blockBehindStore records what was found of a generation. The record has often changed in other ways meanwhile.
+func (o *Operator) blockBehindStore(ctx context.Context, compared fleet.Cluster, end fleet.Position) error {
+	for {
+		r, err := o.store.Get(ctx, compared.Spec.Name)
+		switch {
+		case err != nil || r.BehindStore():
+			return err
+		case r.UID != compared.UID || r.Generation != compared.Generation || !servesOwnHistory(r.Cluster):
+			return errNotServing
+		case o.pauseOf(r.Cluster) != nil:
+			return errPausedBehind
+		}
 		r.BlockBehindStore(end)
-	} else if lifted := r.LiftIfStoreEnds(end); !lifted {
-		return nil
+		if err := o.putCompared(ctx, r, end); fleet.ReasonOf(err) != fleet.Mismatch {
+			return err
+		}
 	}
+}
+
+func (o *Operator) putCompared(ctx context.Context, r ledger.Record, end fleet.Position) error {
 	if !o.ownsStore(ctx) { // a copy that has claimed it meanwhile must not stop the original
-		return nil
+		return errUnowned
 	}
-	if _, err = o.store.Put(ctx, r, nil); err == nil {
-		slog.Warn("a cluster was compared with the backup store", "cluster", name, "stored", end, "blocked", r.BehindStore())
+	_, err := o.store.Put(ctx, r, nil)
+	if err == nil {
+		slog.Warn("a cluster was compared with the backup store", "cluster", r.Spec.Name, "stored", end, "blocked", r.BehindStore())
 	}
 	return err
 }
 
-// lacks reports whether a cluster's leader does not go on from an entry that the store had before this call.
-func (o *Operator) lacks(ctx context.Context, c fleet.Cluster, end fleet.Position) bool {
-	if end.Index == 0 || end.Term.Generation() > plan.LastStoredGeneration {
-		return false
-	}
+// lacks reports whether a cluster's leader does not go on from an entry that the store had before this call. It fails if it can't tell.
+func (o *Operator) lacks(ctx context.Context, c fleet.Cluster, end fleet.Position) (bool, error) {
 	// The reports say only whom to ask first, since they may be from before an election.
 	var likeliest []fleet.Member
 	for _, m := range c.Members {
@@ -117,10 +160,16 @@ func (o *Operator) lacks(ctx context.Context, c fleet.Cluster, end fleet.Positio
 		if !s.Proved || s.Leader != m.ID {
 			continue
 		} else if end.Compare(fleet.Position{Term: s.Term, Index: max(s.Commit, s.Applied)}) > 0 {
-			return true
+			return true, nil
 		}
 		_, err := ask(ctx, archiveTimeout, api.FlushArchive, o.Agents, o.hints.machine(m.Machine).Agent, c.Identity(m))
-		return fleet.ReasonOf(err) == fleet.Diverged || fleet.ReasonOf(err) == fleet.RolledBack && !o.followerAgrees(ctx, c, m)
+		switch fleet.ReasonOf(err) {
+		case fleet.Diverged:
+			return true, nil
+		case fleet.RolledBack:
+			return !o.followerAgrees(ctx, c, m), nil
+		}
+		return false, err
 	}
-	return false
+	return false, errLeaderless
 }

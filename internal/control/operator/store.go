@@ -3,10 +3,8 @@ package operator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -127,19 +125,4 @@ func (o *Operator) markFirstStore(ctx context.Context) error {
 		witness = o.id
 	}
 	return o.backups.Found(ctx, o.Credentials.Fleet, witness)
-}
-
-// claimStore needs no ledger, since a ledger may be waiting for the store.
-func (o *Operator) claimStore(ctx context.Context, reason string) (none rpc.None, _ error) {
-	if strings.TrimSpace(reason) == "" {
-		return none, fleet.Refuse(fleet.Invalid, "a claim of the backup store needs a reason")
-	}
-	by := rpc.Caller(ctx)
-	slog.Warn("asked to claim the backup store", "by", by, "reason", reason)
-	if err := o.backups.Claim(ctx, fmt.Sprintf("%s claimed it: %q", by, reason)); err != nil {
-		return none, err
-	}
-	o.store.ListChange(ctx, "", "claimed the backup store: "+reason)
-	o.compareAllWithStore(ctx)
-	return none, nil
 }

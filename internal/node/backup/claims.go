@@ -63,6 +63,12 @@ func (s *Store) noteTakeover(ctx context.Context, why string) error {
 	return s.send(ctx, s.writer.takeovers()+time.Now().UTC().Format(claimName), strings.NewReader(why), int64(len(why)))
 }
 
+// WasTakenOver reports whether that has ever happened.
+func (s *Store) WasTakenOver(ctx context.Context) (bool, error) {
+	takeover, err := s.newestTimed(ctx, s.writer.takeovers())
+	return takeover != "", err
+}
+
 // checkClaim fails if an agent's store is not the one that its operators last claimed.
 func (s *Store) checkClaim(ctx context.Context) error {
 	if s.operators == nil {

@@ -1,0 +1,123 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/control/admin/admintest"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
+	"requorum/internal/core/scheduling"
+	"requorum/internal/node/backup"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
+)
+
+// takenOver is an operator with one open cluster, whose store has entry 50 from another installation.
+// Its members and their agents answer through mux.
+type takenOver struct {
+	*Operator
+	bed *admintest.Bed
+	mux *http.ServeMux
+}
+
+var (
+	takenCluster = backup.Cluster{Name: "a", UID: "u"}
+	takenEnd     = fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: 50}
+	takenLeader  = message.MemberState{Proved: true, Term: takenEnd.Term, Commit: 90}
+)
+
+func takeOver(t *testing.T) takenOver {
+	bed, mux, h := admintest.Start(t), http.NewServeMux(), testHints(t)
+	creds := bed.Credentials(pki.Operator, "op0")
+	require.NoError(t, bed.Backups.PutSegment(t.Context(), takenCluster, &backup.Segment{Last: takenEnd, Revision: 9, At: time.Now()}, backup.Contents{}))
+	for _, installation := range []string{"original", "copy"} {
+		bed.Backups.WriteAs(creds.Fleet, installation)
+		require.NoError(t, bed.Backups.Claim(t.Context(), "it is wanted"))
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	agent := bed.Credentials(pki.Agent, "m")
+	go func() { _ = rpc.Serve(t.Context(), listener, agent, mux) }() // a failure fails every call
+
+	o, address, c := h.o, listener.Addr().String(), fleet.NewCluster(takenCluster.UID, fleet.Spec{Name: takenCluster.Name})
+	o.hints, o.store, o.backups, o.Agents, o.Members = h, bed.Store, bed.Backups, rpc.NewClient(creds, pki.Agent), rpc.NewClient(creds, pki.Agent)
+	c.Phase, c.Generation, c.Opened = fleet.Open, 1, 1
+	for _, v := range []fleet.VolumeID{"a.1", "a.2", "a.3"} {
+		m := fleet.Member{Volume: v, Machine: "m"}
+		m.Address.Control = address
+		c.Members = append(c.Members, m)
+	}
+	bed.Add(message.Assessment{Record: c})
+	h.picture.Store(&picture{machines: map[fleet.MachineID]plan.Machine{"m": {Machine: scheduling.Machine{ID: "m", Agent: address}}}})
+	return takenOver{o, bed, mux}
+}
+
+func (o takenOver) change(ctx context.Context, change func(*fleet.Cluster)) error {
+	r, err := o.store.Get(ctx, takenCluster.Name)
+	if err == nil {
+		change(&r.Cluster)
+		_, err = o.store.Put(ctx, r, nil)
+	}
+	return errors.Join(err, o.store.Sync(ctx))
+}
+
+func TestAClusterIsBlockedThoughItsRecordChangesWhileItIsCompared(t *testing.T) {
+	t.Parallel()
+	o := takeOver(t)
+	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (message.MemberState, error) { return takenLeader, nil })
+	api.FlushArchive.Handle(o.mux, func(ctx context.Context, _ fleet.Identity) (none rpc.None, _ error) {
+		if err := o.change(ctx, func(c *fleet.Cluster) { c.Serial++ }); err != nil {
+			return none, err
+		}
+		return none, fleet.Refuse(fleet.Diverged, "it has another entry")
+	})
+	require.NoError(t, o.compareOneWithStore(t.Context(), "a"))
+	require.True(t, o.bed.Record("a").BehindStore())
+}
+
+func TestAClaimAsksAgainUntilItHasAnAnswer(t *testing.T) {
+	t.Parallel()
+	o := takeOver(t)
+	var looks, flushes atomic.Int32
+	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (message.MemberState, error) {
+		if looks.Add(1) <= 3 {
+			return message.MemberState{}, nil
+		}
+		return takenLeader, nil
+	})
+	api.FlushArchive.Handle(o.mux, func(context.Context, fleet.Identity) (none rpc.None, _ error) {
+		if flushes.Add(1) == 1 {
+			return none, errors.New("the store is slow")
+		}
+		return none, fleet.Refuse(fleet.Diverged, "it has another entry")
+	})
+	require.NoError(t, o.compareAllWithStore(t.Context(), time.Hour))
+	require.True(t, o.bed.Record("a").BehindStore())
+}
+
+func TestAClaimNamesWhatItCouldNotCompareOrBlock(t *testing.T) {
+	t.Parallel()
+	o := takeOver(t)
+	var leads atomic.Bool
+	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (message.MemberState, error) {
+		return message.MemberState{Proved: leads.Load(), Term: takenEnd.Term, Commit: takenEnd.Index - 1}, nil
+	})
+	require.ErrorIs(t, o.compareAllWithStore(t.Context(), 0), errLeaderless)
+
+	require.NoError(t, o.backups.NoteSameHistory(t.Context(), takenCluster))
+	require.NoError(t, o.compareAllWithStore(t.Context(), 0), "a member has compared it before")
+
+	leads.Store(true)
+	require.NoError(t, o.change(t.Context(), func(c *fleet.Cluster) { c.Pause = &fleet.Pause{Until: time.Now().Add(time.Hour)} }))
+	require.ErrorIs(t, o.compareAllWithStore(t.Context(), 0), errPausedBehind)
+}

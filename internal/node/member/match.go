@@ -59,7 +59,7 @@ func leaveToken(in chan<- struct{}) {
 func (n *node) noteAttempt(r *pb.InternalRaftRequest) {
 	if !keepsMark(r) {
 		entry, _ := etcdhooks.ConsistentIndex(n.EtcdServer).ConsistentApplyingIndex()
-		n.sums.Backend().Attempt(fleet.Index(entry))
+		n.sums.Backend().Attempt(fleet.Index(entry), !keepsRights(r))
 	}
 }
 
@@ -68,6 +68,11 @@ func keepsMark(r *pb.InternalRaftRequest) bool {
 	return r.Alarm != nil || r.Range != nil || r.LeaseCheckpoint != nil || r.Authenticate != nil || r.AuthStatus != nil ||
 		r.AuthUserGet != nil || r.AuthUserList != nil || r.AuthRoleGet != nil || r.AuthRoleList != nil ||
 		r.ClusterMemberAttrSet != nil || r.ClusterVersionSet != nil
+}
+
+// keepsRights is true of the kinds of entry that change only keys and leases.
+func keepsRights(r *pb.InternalRaftRequest) bool {
+	return r.Put != nil || r.DeleteRange != nil || r.Txn != nil || r.Compaction != nil || r.LeaseGrant != nil || r.LeaseRevoke != nil
 }
 
 // AwaitMatch returns once another voter has had all that a reply can show, or there is no other.

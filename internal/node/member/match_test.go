@@ -1,6 +1,7 @@
 package member
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/auth"
 	"go.etcd.io/etcd/server/v3/lease"
@@ -24,10 +26,13 @@ import (
 // unasked is set in the environment of a member that ignores its peers' questions for marks, as an earlier release does. They ignore its own.
 const unasked = "TEST_UNASKED"
 
-// skipping is set in the environment of a member that denies a transaction which compares the key "denied", and fails a compare of "failed".
+// skipping is set in the environment of a member that denies a transaction or a revocation which names the key "denied", and fails a compare of "failed".
 const skipping = "TEST_SKIPPING"
 
 func vetAndSkip(r *pb.InternalRaftRequest, kv mvcc.KV, leases lease.Lessor) error {
+	if string(r.GetAuthRoleRevokePermission().GetKey()) == "denied" {
+		return auth.ErrPermissionDenied
+	}
 	for _, compare := range r.GetTxn().GetCompare() {
 		switch string(compare.Key) {
 		case "denied":
@@ -88,6 +93,44 @@ func TestACopyThatSkipsAWriteAnswersNobody(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACopyThatSkipsTheEndOfARightSendsNoEventUnderIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	members, wrong := c.form(2), c.create(fleet.AsEmpty).runWith(skipping)
+	sound := members[0]
+	serve(time.Hour, append(members, sound.join(wrong))...)
+	ctx, first := c.context(), sound.client()
+	require.NoError(t, errors.Join(errOf(first.UserAdd(ctx, "app", "secret")), errOf(first.RoleAdd(ctx, "r")), errOf(first.UserGrantRole(ctx, "app", "r")),
+		errOf(first.RoleGrantPermission(ctx, "r", "denied", "", clientv3.PermissionType(clientv3.PermRead)))))
+	written := c.put(first, "denied", "v")
+	c.enableAuth(first)
+	app := wrong.dial(c.user("app"))
+	watch := func() error {
+		stream, err := pb.NewWatchClient(app).Watch(c.context())
+		if err != nil {
+			return err
+		}
+		create := &pb.WatchCreateRequest{Key: []byte("denied"), StartRevision: written}
+		_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}) // Recv has the error
+		for {
+			if reply, err := stream.Recv(); err != nil || len(reply.Events) > 0 {
+				return err
+			}
+		}
+	}
+	eventually(t, watch)
+
+	admin := pb.NewAuthClient(sound.dial(c.user("root")))
+	eventually(t, func() error {
+		_, err := admin.RoleRevokePermission(ctx, &pb.AuthRoleRevokePermissionRequest{Role: "r", Key: []byte("denied")})
+		if errors.Is(err, rpctypes.ErrGRPCPermissionNotGranted) || sound.state().Corrupt { // an earlier try took effect
+			return nil
+		}
+		return err
+	})
+	require.Error(t, watch())
 }
 
 // The compaction never ends, so no comparison of keys could.

@@ -16,6 +16,7 @@ func (c Change) Covers(other Change) bool { return c.mark >= other.mark && c.att
 // Matched is the last state of a copy that another has been seen to have too.
 type Matched struct {
 	Change
+	// Revision is zero while a later entry that could change who may read it has no match.
 	Revision fleet.Revision
 }
 
@@ -23,14 +24,21 @@ type Matched struct {
 func (t *Table) Matched() Matched {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.matched
+	matched := t.matched
+	if matched.attempt < t.rightsAttempt {
+		matched.Revision = 0
+	}
+	return matched
 }
 
 // Attempt counts an entry as a change, whether or not it turns out to change this copy.
-func (t *Table) Attempt(entry fleet.Index) {
+func (t *Table) Attempt(entry fleet.Index, onRights bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.attempt = entry
+	if onRights {
+		t.rightsAttempt = entry
+	}
 }
 
 // LastChange covers all that has been read so far, and comes with its entry. It may have no mark yet, since

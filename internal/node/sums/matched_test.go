@@ -64,7 +64,7 @@ func TestAWriteThatChangesNothingNeedsOneMatch(t *testing.T) {
 	own, other := newApplier(t), newApplier(t)
 	skip := func() fleet.Index {
 		own.store.index++
-		own.Attempt(fleet.Index(own.store.index))
+		own.Attempt(fleet.Index(own.store.index), false)
 		_, entry := own.LastChange()
 		require.EqualValues(t, own.store.index, entry)
 		return entry

@@ -37,9 +37,9 @@ type Table struct {
 	marks   marks
 	// forgotten counts the marks that came before those.
 	forgotten int
-	// attempt is the last entry that could have written.
-	attempt fleet.Index
-	matched Matched
+	// attempt is the last entry that could have written, and rightsAttempt the last that could have changed a user's rights.
+	attempt, rightsAttempt fleet.Index
+	matched                Matched
 	// leases sums the leases' IDs. Their rows may differ between copies that stock etcd wrote: one entry can
 	// save the time left on many, and if it crashes part of the way through it does not do the rest.
 	leases uint64

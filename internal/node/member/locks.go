@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -136,10 +137,13 @@ func (q queues) take(ctx context.Context, name []byte, id int64, value []byte) (
 	return p, err
 }
 
-// leave tries a few times, since a call is often given up in an outage. After that the lease ends the key.
+// leave outwaits a shut gate, since a call is often given up in an outage. After a few tries the lease ends the key.
 func (q queues) leave(ctx context.Context, p *place) {
 	ctx = context.WithValue(ctx, leaderJudges{}, "") // its login may be what ended
 	for range leaveTries {
+		if q.member.gate.Await(ctx, math.MaxInt64) != nil {
+			return
+		}
 		if _, err := q.local.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(p.key), "=", p.put)).Then(clientv3.OpDelete(p.key)).Commit(); err == nil {
 			return
 		}

@@ -43,8 +43,12 @@ type logins struct {
 	passwords passwords
 	untold    untold
 
-	mu   sync.Mutex
-	used map[string]usage
+	// noting is held to write ended to the volume.
+	noting sync.Mutex
+
+	mu    sync.Mutex
+	used  map[string]usage
+	ended endedLogins
 }
 
 // usage has the last use that this member knows of, and the last that all were told of.
@@ -71,7 +75,8 @@ func (l *logins) state(serial string, now time.Time) loginState {
 	defer l.mu.Unlock()
 	u := l.used[serial]
 	live := now.Sub(u.last) < tokenIdle
-	return loginState{Live: live, Ended: !live && now.Sub(l.began) >= tokenIdle, Barely: !live && !u.stale(now)}
+	known := now.Sub(l.began) >= tokenIdle || l.ended.has(serial)
+	return loginState{Live: live, Ended: !live && known, Barely: !live && !u.stale(now)}
 }
 
 func (u usage) stale(now time.Time) bool { return now.Sub(u.told) >= tokenIdle+untoldFor() }
@@ -101,8 +106,10 @@ func (l *logins) prune(now time.Time) {
 // shareLogins learns of the other members' logins, and forgets those that have ended.
 func (m *member) shareLogins(ctx context.Context) {
 	go m.fetchLogins(ctx)
+	go m.tellMissed(ctx)
 	for pace.Sleep(ctx, untoldFor()) {
 		m.logins.prune(time.Now())
+		m.noteEnded("")
 	}
 }
 
@@ -129,6 +136,8 @@ func (m *member) isLive(ctx context.Context, serial string) bool {
 	live := mayBeLive(states)
 	if live {
 		m.keepLive(serial)
+	} else {
+		m.noteEnded(serial)
 	}
 	return live
 }

@@ -183,6 +183,7 @@ func open(c Config) (*member, error) {
 	}
 	m.manifest.Store(&manifest)
 	m.logins.began = time.Now()
+	m.readEnded()
 	m.node.self.Store(&c.Identity)
 	return m, nil
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"runtime"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -102,7 +103,7 @@ var errPasswordChanged = errors.New("the password changed while it was checked")
 // with errors that end a Go client's watch for good.
 func (m *member) authenticate(ctx context.Context, req *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
 	store := m.node.AuthStore()
-	serial := newSerial(store.Revision()) // first, so that it is outdated if auth is disabled meanwhile
+	serial := newSerial(store.Revision(), time.Now()) // first, so that it is outdated if auth is disabled meanwhile
 	if !store.IsAuthEnabled() {
 		return nil, rpctypes.ErrGRPCAuthNotEnabled
 	}

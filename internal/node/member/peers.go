@@ -110,6 +110,7 @@ func (m *member) servePeers(ctx context.Context, l net.Listener) error {
 	noteLogins.Handle(mux, m.noteLogins)
 	askLogin.Handle(mux, m.answerLogin)
 	askLogins.Handle(mux, m.answerLogins)
+	giveLogins.Handle(mux, m.takeLogins)
 	swapMatches.Handle(mux, m.swapMatches)
 	askOutOfDisk.Handle(mux, m.answerOutOfDisk)
 	askOpen.Handle(mux, m.answerOpen)

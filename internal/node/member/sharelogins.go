@@ -29,6 +29,8 @@ type untold struct {
 	matches map[string]match
 	// telling is set while a goroutine sends them.
 	telling bool
+	// missed has when each member last failed to take them, until it has been told of all.
+	missed sync.Map
 }
 
 // announce has the others told of a login or a use soon. Until then they would ask about its token.
@@ -63,9 +65,11 @@ func (u *untold) take() (serials []string, matches []match) {
 func (m *member) tellUntold() {
 	for serials, matches := m.logins.untold.take(); len(serials) > 0; serials, matches = m.logins.untold.take() {
 		ctx, cancel := context.WithTimeout(context.Background(), askWait)
-		m.toPeers(func(address string, ref peerRef) { // one that misses it asks about the token, and hashes the password
-			_, _ = noteLogins.Call(ctx, m.peers, address, loginsRequest{ref, serials})
-			_, _ = swapMatches.Call(ctx, m.peers, address, matchesRequest{peerRef: ref, Matches: matches})
+		m.toPeers(func(address string, ref peerRef) {
+			if _, err := noteLogins.Call(ctx, m.peers, address, loginsRequest{ref, serials}); err != nil {
+				m.logins.untold.missed.Store(ref.Member, time.Now())
+			}
+			_, _ = swapMatches.Call(ctx, m.peers, address, matchesRequest{peerRef: ref, Matches: matches}) // or it hashes the password
 		})
 		cancel()
 	}

@@ -55,8 +55,10 @@ func (m *member) sign(user, serial string, hash []byte) string {
 	return claim + "." + base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 }
 
-// newSerial begins with the users' revision, which dates the token.
-func newSerial(revision uint64) string { return fmt.Sprintf("%d-%s", revision, rand.Text()) }
+// newSerial begins with the users' revision and the time, which date the token.
+func newSerial(revision uint64, now time.Time) string {
+	return fmt.Sprintf("%d-%d-%s", revision, now.Unix(), rand.Text())
+}
 
 // outdated reports whether auth has been disabled since a serial was made, as far as this member has applied.
 func (m *member) outdated(serial string) bool {

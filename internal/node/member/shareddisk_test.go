@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -124,4 +127,32 @@ func TestEachAlarmHasItsOwnAge(t *testing.T) {
 	require.Equal(t, []fleet.MemberID{1}, look(61*time.Second, 1, 2))
 	ages.applied(&pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE})
 	require.Equal(t, []fleet.MemberID{2}, look(122*time.Second, 1, 2))
+}
+
+func TestATenantCannotEndTheAlarmOfAShortMemberThatIsSilent(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	client, silent := members[0].client(), members[2]
+	alarms := pb.NewMaintenanceClient(members[0].dial(c.tenant))
+	change := func(action pb.AlarmRequest_AlarmAction) (err error) {
+		require.Eventually(t, func() bool {
+			_, err = alarms.Alarm(c.context(), &pb.AlarmRequest{Action: action, Alarm: pb.AlarmType_NOSPACE, MemberID: uint64(silent.Identity.Member)})
+			return status.Code(err) != codes.Unavailable
+		}, soon, askAgain)
+		return err
+	}
+	silent.leaveFree(1 << 20)
+	require.Eventually(t, func() bool {
+		_, _ = client.Put(c.context(), "k", strings.Repeat("v", 1<<20)) // until it is refused
+		return members[0].state().NoSpace
+	}, soon, 100*time.Millisecond)
+	silent.signal(syscall.SIGSTOP)
+	require.Equal(t, codes.ResourceExhausted, status.Code(change(pb.AlarmRequest_DEACTIVATE)))
+
+	silent.leaveFree(1 << 40)
+	silent.signal(syscall.SIGCONT)
+	members[0].await(func(s message.MemberState) bool { return !s.NoSpace })
+	silent.kill()
+	require.NoError(t, change(pb.AlarmRequest_ACTIVATE)) // as etcd does at the quota
+	require.NoError(t, change(pb.AlarmRequest_DEACTIVATE), "a dead member's alarm for the quota")
 }

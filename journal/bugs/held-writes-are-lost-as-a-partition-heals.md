@@ -11,3 +11,5 @@ Where they were dropped was not traced. The likeliest place is the link for entr
 In another storm three writes were applied, and their member was paused before it answered. That is no bug.
 
 **Not built.** A write that was held could first wait for an empty entry of its own member's to commit. That would narrow the case, and cost every recovery one more commit. To close it, the leader must be able to tell a repeated proposal from a new one.
+
+**Test.** `TestAWriteThatIsLostOnItsWayToALeaderThatStaysIsOnlyDelayed` breaks the link under one write, and is an expected failure.

@@ -1,13 +1,21 @@
 package member
 
 import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"requorum/internal/lab/known"
 )
 
 // etcd's Go client holds a lock, or leads, as soon as it reads that no key is older than its own.
@@ -34,4 +42,36 @@ func TestAfterAnOverrideNoWaiterReadsThatNobodyIsAhead(t *testing.T) {
 		}
 		require.NoError(t, errOf(kv.Range(c.context(), ahead(put.Header.Revision))), "a revision of the new history")
 	}
+}
+
+// The waiter lists the queue, and takes the lock if no key in it is older than its own. The override has lost both keys.
+func TestAfterAnOverrideNoWaiterThatListsItsQueueFindsItEmpty(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	old := c.form(1)[0]
+	serve(time.Hour, old)
+	old.kill()
+	survivor := c.place(1)
+	require.NoError(t, os.CopyFS(survivor.Volume, os.DirFS(old.Volume)))
+	serve(time.Hour, old.run())
+	client := old.client()
+	c.put(client, "lock/holder", "", clientv3.WithLease(c.tenantLease(client, 3600)))
+	own := c.put(client, "lock/waiter", "", clientv3.WithLease(c.tenantLease(client, 3600)))
+	old.kill()
+	old.Volume = survivor.Volume
+	members := c.override(old, time.Hour)
+	serve(time.Hour, members...)
+
+	kv := pb.NewKVClient(members[0].dial(c.tenant))
+	var result error
+	eventually(t, func() error {
+		queue, err := kv.Range(c.context(), &pb.RangeRequest{Key: []byte("lock/"), RangeEnd: []byte("lock0")})
+		if err == nil && !slices.ContainsFunc(queue.Kvs, func(kv *mvccpb.KeyValue) bool { return kv.CreateRevision < own }) {
+			result = errors.New("the waiter reads that nobody is ahead, while the holder's lease has most of an hour left")
+		} else if strings.Contains(status.Convert(err).Message(), "until every earlier lease has ended") {
+			return nil
+		}
+		return err
+	})
+	known.Bug{Name: "a-waiters-listing-gives-a-lock-two-holders", Symptom: "nobody is ahead"}.Always(t, result)
 }

@@ -22,8 +22,10 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
+	"requorum/internal/lab/known"
 	"requorum/internal/node/jsonapi"
 	"requorum/internal/node/limits"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 )
 
@@ -139,5 +141,28 @@ func TestAClientIsNotCutOffWhileTheMemberEncodesItsReply(t *testing.T) {
 			time.Sleep(2 * takeWithin)
 			require.Error(t, conn.leaving.Err())
 		})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v3/kv/range", nil))
+	})
+}
+
+func TestASlowReaderHoldsUpNoListingForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, clients := newReplies(), &clientListener{leaving: t.Context()}
+		conn := &clientConn{of: clients}
+		conn.Conn, _ = net.Pipe()
+		conn.leaving, conn.leave = context.WithCancel(t.Context())
+		clients.conns.Store(conn.RemoteAddr().String(), conn)
+		share, err := r.take(t.Context(), replyBudget)
+		require.NoError(t, err)
+		call := peer.NewContext(t.Context(), &peer.Peer{Addr: conn.RemoteAddr()})
+		r.untilSent(call, clients, new(pb.RangeResponse), replyBudget, share).(leavingReply).encoded()
+		go func() {
+			for pace.Sleep(conn.leaving, takeWithin/2) {
+				conn.written.Add(leastTaken)
+			}
+		}()
+		listing, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		_, result := r.take(listing, smallReply+1)
+		known.Bug{Name: "a-slow-reader-holds-up-large-listings", Symptom: context.DeadlineExceeded.Error()}.Always(t, result)
 	})
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -23,6 +24,7 @@ import (
 
 	"requorum/internal/core/gate"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
 )
 
 func TestASecondProposalIsAnsweredOnlyIfTheFirstCanWriteNothingElse(t *testing.T) {
@@ -132,4 +134,18 @@ func TestNoKindOfWriteIsRefusedWhileALostLeaderMayHaveLoggedIt(t *testing.T) {
 			delete(calls, <-withheld)
 		}
 	}
+}
+
+func TestAWriteThatIsRefusedAfterItsLeaderWasLostIsToldWhy(t *testing.T) {
+	n := new(node)
+	leadAlone(&n.port, swallower{})
+	_, result := n.sureOfOutcome(func(ctx context.Context, _ any) (any, error) {
+		n.repeat(proposal{ctx: ctx, data: []byte("write"), handed: true, sent: gate.SentIn(steadyTerm - 1)})
+		return nil, rpctypes.ErrGRPCLeaseNotFound
+	})(t.Context(), new(pb.PutRequest))
+	require.Error(t, result)
+	if errors.Is(result, rpctypes.ErrGRPCLeaseNotFound) {
+		result = nil
+	}
+	known.Bug{Name: "a-second-proposal-said-too-much", Symptom: errFirstProposal.Error()}.Always(t, result)
 }

@@ -17,3 +17,4 @@
 **Cost.** Writes go to both files while the copy is made. They still wait for that one commit, which has three more syncs. etcd's metrics of defragmentations no longer move. A defragmentation that meets a snapshot fails, and can be repeated.
 
 **Tests.** `TestWritesAreAnsweredWhileOneVoterIsDownAndAnotherDefragments` failed without the fix. In `sums` there are `TestADefragmentationFollowsWhatIsWrittenMeanwhile`, `TestADefragmentationLeavesTheFileToASnapshot` and `TestADefragmentedCopyThatDoesNotAddUpIsNotUsed`.
+One test required a defragmentation to copy a rotten row, and the next read to find it. The defragmentation itself now finds it, and the test requires that.

@@ -97,11 +97,8 @@ func TestAValueThatRotsUnderARunningMemberIsNeverUsed(t *testing.T) {
 		"a compaction": func(ctx context.Context, _ *process, _ *clientv3.Client, kv pb.KVClient) error {
 			return errOf(kv.Compact(ctx, &pb.CompactionRequest{Revision: 5, Physical: true}))
 		},
-		"a read after a defragmentation": func(ctx context.Context, p *process, client *clientv3.Client, kv pb.KVClient) error {
-			if _, err := client.Defragment(ctx, p.Address.ClientURL()); err != nil {
-				return nil
-			}
-			return get(ctx, p, client, kv)
+		"a defragmentation": func(ctx context.Context, p *process, _ *clientv3.Client, _ pb.KVClient) error {
+			return errOf(pb.NewMaintenanceClient(p.dial(p.c.tenant)).Defragment(ctx, &pb.DefragmentRequest{}))
 		},
 		"a watch": func(ctx context.Context, p *process, _ *clientv3.Client, _ pb.KVClient) error {
 			watch, err := pb.NewWatchClient(p.dial(p.c.tenant)).Watch(ctx)

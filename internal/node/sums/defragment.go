@@ -76,7 +76,7 @@ func (b *Backend) withBatch(do func()) error {
 	if b.closed {
 		return errReplaced
 	}
-	b.batch.BatchTx.LockOutsideApply()
+	b.batch.LockOutsideApply()
 	defer b.batch.BatchTx.Unlock()
 	do()
 	return nil
@@ -174,7 +174,7 @@ func (c *packedCopy) finish() (old *bbolt.DB, err error) {
 	if c.b.closed {
 		return nil, errReplaced
 	}
-	c.b.batch.BatchTx.LockOutsideApply()
+	c.b.batch.LockOutsideApply()
 	c.atCommit = func() { old, err = c.takeOver() }
 	c.b.batch.BatchTx.Unlock()
 	c.b.Backend.ForceCommit()

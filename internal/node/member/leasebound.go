@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -113,13 +114,16 @@ func (m *member) withinLeaseBound(handler grpc.UnaryHandler) grpc.UnaryHandler {
 		if !ok || grant.TTL <= 0 || grant.TTL > lease.MaxLeaseTTL { // etcd raises the first to its minimum, and refuses the second
 			return handler(ctx, req)
 		}
-		var refused error
+		var refused atomic.Pointer[error] // a second proposal is checked beside the call
 		reply, err := handler(context.WithValue(ctx, lastCheck{}, func() error {
-			refused = m.awaitLeaseBound(ctx, time.Duration(grant.TTL)*time.Second)
-			return refused
+			err := m.awaitLeaseBound(ctx, time.Duration(grant.TTL)*time.Second)
+			if err != nil {
+				refused.Store(&err)
+			}
+			return err
 		}), req)
-		if refused != nil {
-			return nil, refused
+		if why := refused.Load(); why != nil {
+			return nil, *why
 		}
 		return reply, err
 	}

@@ -13,3 +13,5 @@
 **Cost.** Two locks for each proposal. Near the bound, bytes count twice for one save, which can hold a lone voter's writers for a second.
 
 **Tests.** That test, which now sends its crowd at once, and `TestProposalsCountBeforeTheyAreSaved`.
+
+The second with no save [was later replaced](a-starved-member-passed-the-bound.md).

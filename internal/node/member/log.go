@@ -114,7 +114,6 @@ func (l *mirroredLog) SaveSnap(snapshot *raftpb.Snapshot) error {
 }
 
 func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) error {
-	l.port.unsaved.beginSave()
 	defer l.port.unsaved.endSave()
 	if !raft.IsEmptyHardState(hard) {
 		l.hard = hardOf(hard)

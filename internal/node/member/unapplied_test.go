@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -12,12 +11,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 
-	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/pace"
 	"requorum/internal/node/walfile"
 )
 
@@ -53,19 +55,10 @@ func TestAFollowerRefusesEntriesOnlyWhileItsApplierHasTooMany(t *testing.T) {
 	require.False(t, u.refuses(entries), "etcd counts a snapshot as applied only with the next entry")
 }
 
-// dropsNothing is set in the environment of a lone leader, which might otherwise take a second without CPU for dropped proposals.
-const dropsNothing = "TEST_DROPS_NOTHING"
-
-func init() {
-	if os.Getenv(dropsNothing) != "" {
-		droppedAfter = time.Hour
-	}
-}
-
 func TestWritersWaitForALeaderThatIsSlowToApply(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	p := c.create(fleet.AsSource).runWith(dropsNothing)
+	p := c.form(1)[0]
 	serve(time.Hour, p)
 	client := p.client()
 	for batch := range 300 {
@@ -79,52 +72,99 @@ func TestWritersWaitForALeaderThatIsSlowToApply(t *testing.T) {
 	for range 3 {
 		long = clientv3.OpTxn(nil, slices.Repeat([]clientv3.Op{long}, 40), nil)
 	}
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithCancel(c.bulkContext())
 	defer cancel()
-	go client.Txn(ctx).Then(clientv3.OpPut("k", "v"), long).Commit() //nolint:errcheck // it outlasts the test
-	began := p.await(func(s message.MemberState) bool { return s.Toiling })
+	send := func(op clientv3.Op) <-chan error {
+		ended := make(chan error, 1)
+		go func() { ended <- errOf(client.Do(ctx, op)) }()
+		return ended
+	}
+	long = clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut("k", "v"), long}, nil)
+	var began message.MemberState
+	ended := send(long)
+	require.NoError(t, pace.Poll(ctx, func() (bool, error) {
+		timedOut := len(ended) > 0
+		if began = p.state(); timedOut && began.Commit == began.Applied { // before it was logged
+			require.Error(t, <-ended)
+			ended = send(long)
+		}
+		return began.Toiling, nil
+	}))
+	logged := func() (map[string]int, error) {
+		disk, err := etcddir.Read(p.dataDir())
+		if err != nil {
+			return nil, err
+		}
+		puts := map[string]int{}
+		return puts, walfile.Locate(p.dataDir()).Entries(disk.Log.After(began.Applied), func(e walfile.Entry, _ []byte) error {
+			puts[string(etcddb.Request(e).GetPut().GetKey())]++
+			return nil
+		})
+	}
 
 	const taken = mostUnapplied >> 20
+	large := clientv3.OpPut("k", strings.Repeat("x", 1<<20))
 	for range taken + 40 {
-		go client.Put(ctx, "k", strings.Repeat("x", 1<<20)) //nolint:errcheck // so do these
+		go func() {
+			for <-send(large) != nil && pace.Sleep(ctx, 10*time.Second) { // as above
+			}
+		}()
 	}
-	p.await(func(s message.MemberState) bool { return s.Commit-began.Commit >= taken-1 })
-	// No later write may get in. Some may be saved and not yet committed, so the log is read.
+	// The commit index also counts the empty entries of a member that is slow, so the log is read.
+	var puts map[string]int
+	for puts["k"] < taken-1 {
+		require.True(t, pace.Sleep(ctx, time.Second), "the log has only %v", puts)
+		if p.state().Commit-began.Commit >= taken-1 {
+			puts, _ = logged() // it may be writing
+		}
+	}
 	for range 60 {
-		go client.Put(ctx, "late", "v") //nolint:errcheck // and these
+		send(clientv3.OpPut("late", "v"))
 	}
 	time.Sleep(2 * time.Second)
 	p.kill()
-	disk, err := etcddir.Read(p.dataDir())
+	puts, err := logged()
 	require.NoError(t, err)
-	logged := map[string]int{}
-	require.NoError(t, walfile.Locate(p.dataDir()).Entries(disk.Log.After(began.Applied), func(e walfile.Entry, _ []byte) error {
-		logged[string(etcddb.Request(e).GetPut().GetKey())]++
-		return nil
-	}))
-	require.GreaterOrEqual(t, logged["k"], taken-1)
-	require.LessOrEqual(t, logged["k"], taken+1)
-	require.Zero(t, logged["late"])
+	require.GreaterOrEqual(t, puts["k"], taken-1)
+	require.LessOrEqual(t, puts["k"], taken+1)
+	require.Zero(t, puts["late"])
+}
+
+// dropper returns a follower that drops every proposal, and has nothing to save.
+func dropper(t *testing.T) raft.Node {
+	const leader, term = uint64(3), uint64(2)
+	node := raft.RestartNode(&raft.Config{
+		ID: 2, Storage: raft.NewMemoryStorage(), ElectionTick: 2, HeartbeatTick: 1, MaxInflightMsgs: 1,
+		DisableProposalForwarding: true, Logger: etcdserver.NewRaftLoggerZap(zap.NewNop()),
+	})
+	t.Cleanup(node.Stop)
+	require.NoError(t, node.Step(t.Context(), &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(leader), Term: new(term)}))
+	<-node.Ready()
+	node.Advance()
+	return node
 }
 
 func TestProposalsCountBeforeTheyAreSaved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		u, data := unsaved{Node: swallower{}, unapplied: &unapplied{etcd: new(progress)}}, make([]byte, 1<<20)
+		u, data := unsaved{Node: dropper(t), unapplied: &unapplied{etcd: new(progress)}}, make([]byte, 1<<20)
 		crowd := func() (admitted int) {
-			ctx, cancel := context.WithTimeout(t.Context(), droppedAfter/2)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			for admitted < 1000 && u.Step(ctx, &raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: []*raftpb.Entry{{Data: data}}}) == nil {
 				admitted++
 			}
 			return admitted
 		}
-		u.beginSave()
+		save := func() {
+			require.Len(t, (<-u.Ready()).Messages, 1, "Raft is prompted once for each save")
+			u.endSave()
+			u.Advance()
+		}
 		require.Equal(t, mostUnapplied>>20, crowd())
-		time.Sleep(time.Minute)
-		require.Zero(t, crowd(), "the disk is slow")
-		u.endSave()
-		require.Zero(t, crowd(), "that save began before they came")
-		time.Sleep(droppedAfter)
+		require.Zero(t, crowd(), "the disk is slow, or Raft's loop gets no CPU")
+		save()
+		require.Zero(t, crowd(), "that save may have begun before they came")
+		save()
 		require.Equal(t, mostUnapplied>>20, crowd(), "Raft has dropped them")
 	})
 }

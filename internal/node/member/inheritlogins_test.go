@@ -2,8 +2,8 @@ package member
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"requorum/internal/node/pace"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 func TestARollRevivesNoToken(t *testing.T) {
@@ -18,29 +24,48 @@ func TestARollRevivesNoToken(t *testing.T) {
 	const idle = 15 * time.Second
 	c := newCluster(t)
 	members := c.form(2)
-	roll := func() {
-		for _, p := range members {
-			p.kill()
-			cmd := p.command()
-			cmd.Env = append(cmd.Env, fmt.Sprint(forgetful, "=", idle.Seconds()))
-			p.launch(cmd).state()
-			serve(time.Hour, members...)
-			time.Sleep(time.Second)
+	restart := func(p *process) {
+		p.kill()
+		cmd := p.command()
+		cmd.Env = append(cmd.Env, fmt.Sprint(forgetful, "=", idle.Seconds()))
+		p.launch(cmd).state()
+		serve(time.Hour, members...)
+	}
+	creds, err := pki.Load(members[0].Credentials)
+	require.NoError(t, err)
+	peer, ctx := rpc.NewClient(creds, pki.Member), c.bulkContext()
+	knows := func(ctx context.Context, p *process, enough func(bequest) bool) bool {
+		return pace.Poll(ctx, func() (bool, error) {
+			known, err := askLogins.Call(ctx, peer, p.Address.Peer, peerOf(p.Identity, p.Identity.Member))
+			return err == nil && enough(known), nil
+		}) == nil
+	}
+	for _, p := range members {
+		restart(p)
+	}
+	c.enableAuth(members[0].client())
+	login := members[0].login()
+	time.Sleep(idle * 5 / 4)
+	for _, p := range members { // one may have heard of the login late
+		require.True(t, knows(ctx, p, func(b bequest) bool {
+			return !slices.ContainsFunc(slices.Collect(maps.Values(b.Told)), func(age time.Duration) bool { return age < idle*5/4 })
+		}))
+	}
+	for _, p := range members {
+		// A member asks once, and on a busy machine its peer can be too slow.
+		for tries, inherited := 1, false; !inherited; tries++ {
+			require.LessOrEqual(t, tries, 5, "it knows of nothing from before its start")
+			began := time.Now()
+			restart(p)
+			inherited = knows(c.contextFor(2*changeTimeout), p, func(b bequest) bool { return b.Covers > time.Since(began) })
 		}
 	}
-	roll()
-	c.enableAuth(members[0].client())
-	// Several, since on a busy machine a member can be killed before it has answered the other.
-	var logins []context.Context
-	for range 5 {
-		logins = append(logins, members[0].login())
-	}
-	time.Sleep(idle * 5 / 4)
-	require.True(t, slices.ContainsFunc(logins, func(login context.Context) bool {
-		roll()
-		err := errOf(pb.NewKVClient(members[0].dial(c.tenant)).Range(login, &pb.RangeRequest{Key: key}))
-		return errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
+	kv := pb.NewKVClient(members[0].dial(c.tenant))
+	require.NoError(t, pace.Poll(ctx, func() (bool, error) { // the restarts may be followed by an election
+		err = errOf(kv.Range(login, &pb.RangeRequest{Key: key}))
+		return status.Code(err) != codes.Unavailable, nil
 	}))
+	require.ErrorIs(t, err, rpctypes.ErrGRPCInvalidAuthToken)
 }
 
 func TestInheritedLoginsEndNoTokenEarly(t *testing.T) {

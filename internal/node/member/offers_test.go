@@ -1,6 +1,7 @@
 package member
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,13 +10,33 @@ import (
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/lease/leasehttp"
 	"go.etcd.io/raft/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/etcddb"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/node/pace"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
 
 func TestAnEarlierReleaseDropsAnOffer(t *testing.T) { require.True(t, raft.IsLocalMsg(offer)) }
+
+// loggedAt returns the index of the first such request after an entry, or zero.
+func (p *process) loggedAt(after fleet.Index, is func(*pb.InternalRaftRequest) bool) (at fleet.Index) {
+	if log, err := etcddir.LogFrom(p.dataDir(), after); err == nil { // it may be writing
+		_ = walfile.Locate(p.dataDir()).Entries(log, func(e walfile.Entry, _ []byte) error {
+			if at == 0 && is(etcddb.Request(e)) {
+				at = e.Index
+			}
+			return nil
+		})
+	}
+	return at
+}
 
 // The leader hears its follower late, so it learns of each commit well after the follower has.
 func TestAFollowerAppliesAWriteBeforeItsLeaderKnowsOfTheCommit(t *testing.T) {
@@ -64,8 +85,37 @@ func TestAFollowerAppliesAWriteBeforeItsLeaderKnowsOfTheCommit(t *testing.T) {
 	creds, err := pki.Load(follower.Credentials)
 	require.NoError(t, err)
 	peer, url := webClient(creds.Client(pki.Member)).Transport, leader.Address.PeerURL()
-	for range 3 {
-		require.NoError(t, errOf(leasehttp.RenewHTTP(c.context(), lease.LeaseID(c.tenantLease(client, 600)), url+leasehttp.LeasePrefix, peer)))
-		require.NoError(t, errOf(leasehttp.TimeToLiveHTTP(c.context(), lease.LeaseID(c.tenantLease(client, 600)), false, url+leasehttp.LeaseInternalPrefix, peer)))
+	var id int64
+	leases := pb.NewLeaseClient(follower.dial(c.tenant))
+	applied := func() lease.LeaseID {
+		id++
+		ctx, grant, after := c.context(), &pb.LeaseGrantRequest{ID: id, TTL: 600}, follower.state().Applied
+		go pace.Poll(ctx, func() (bool, error) { //nolint:errcheck // its reply waits for the leader's mark
+			return status.Code(errOf(leases.LeaseGrant(ctx, grant))) != codes.Unavailable, nil
+		})
+		follower.await(func(s message.MemberState) bool {
+			at := follower.loggedAt(after, func(r *pb.InternalRaftRequest) bool { return r.GetLeaseGrant().GetID() == grant.ID })
+			return at != 0 && s.Applied >= at
+		})
+		return lease.LeaseID(id)
+	}
+	for _, call := range slices.Repeat([]func(lease.LeaseID) error{
+		func(id lease.LeaseID) error {
+			return errOf(leasehttp.RenewHTTP(c.context(), id, url+leasehttp.LeasePrefix, peer))
+		},
+		func(id lease.LeaseID) error {
+			return errOf(leasehttp.TimeToLiveHTTP(c.context(), id, false, url+leasehttp.LeaseInternalPrefix, peer))
+		},
+	}, 3) {
+		for tries := 1; ; tries++ {
+			elect()
+			was := leader.state()
+			err := call(applied())
+			if err == nil {
+				break
+			}
+			kept := was.Leader == leader.Identity.Member && leader.state().Leader == was.Leader && follower.state().Term == was.Term
+			require.True(t, !kept && tries < 10, "only an election excuses a failure: %v", err)
+		}
 	}
 }

@@ -153,11 +153,7 @@ func TestAnEventOnAQuietWatchRevivesNoToken(t *testing.T) {
 
 // login returns a context with a new token of root's.
 func (p *process) login() context.Context {
-	auth, ctx, root := pb.NewAuthClient(p.dial(p.c.tenant)), p.c.context(), &pb.AuthenticateRequest{Name: "root", Password: "secret"}
-	reply, err := auth.Authenticate(ctx, root)
-	for status.Code(err) == codes.Unavailable && pace.Sleep(ctx, askAgain) { // as from a starved member that has just started
-		reply, err = auth.Authenticate(ctx, root)
-	}
+	reply, err := p.client().Authenticate(p.c.context(), "root", "secret")
 	require.NoError(p.c.t, err)
 	return metadata.AppendToOutgoingContext(p.c.t.Context(), rpctypes.TokenFieldNameGRPC, reply.Token)
 }
@@ -276,6 +272,7 @@ func TestNoTokenOutlivesAnOverride(t *testing.T) {
 	old := p.login()
 	p = c.restore(p)
 	serve(time.Hour, p)
+	eventually(t, func() error { return errOf(p.client().Authenticate(c.context(), "root", "secret")) })
 	p.requireTakesOnly(p.login(), old)
 }
 

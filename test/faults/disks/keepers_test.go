@@ -50,6 +50,8 @@ type powerCut struct {
 	leader, undone, behind drill.Member
 	machines               []fleet.MachineID
 	wake                   func()
+	// again, if set, is asked after the write whether it must be made anew.
+	again func() (bool, error)
 }
 
 func undoInPowerCut(ctx context.Context, t *testing.T, d *drill.Drill) (cut powerCut, err error) {
@@ -78,10 +80,16 @@ func (cut *powerCut) strike(ctx context.Context, t *testing.T, d *drill.Drill, l
 		return err
 	}
 	data, old := volume.DataDir(cut.undone.Dir), filepath.Join(t.TempDir(), "old")
-	wake, err := stop(ctx, d, func(p sim.Process) bool { return p.PID == cut.undone.PID })
-	err = errors.Join(err, os.CopyFS(old, os.DirFS(data)))
-	wake()
-	err = errors.Join(err, put(ctx, client, "last"), killMachines(ctx, d, sim.Keep, cut.undone), killMachines(ctx, d, leaders, leader))
+	for again := true; again && err == nil; {
+		wake, stopErr := stop(ctx, d, func(p sim.Process) bool { return p.PID == cut.undone.PID })
+		err = errors.Join(stopErr, os.RemoveAll(old), os.CopyFS(old, os.DirFS(data)))
+		wake()
+		err = errors.Join(err, put(ctx, client, "last"))
+		if again = false; err == nil && cut.again != nil {
+			again, err = cut.again()
+		}
+	}
+	err = errors.Join(err, killMachines(ctx, d, sim.Keep, cut.undone), killMachines(ctx, d, leaders, leader))
 	for _, keeper := range keepers {
 		err = errors.Join(err, d.Fleet.Kill(ctx, string(keeper), sim.Keep))
 	}

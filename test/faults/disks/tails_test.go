@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,8 +15,10 @@ import (
 	"requorum/internal/lab/drill"
 	"requorum/internal/lab/drill/drilltest"
 	"requorum/internal/lab/sim"
+	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 )
 
 // A follower's volume undoes a write in a power cut, and the cluster recovers without the leader, whose log has that
@@ -45,9 +48,18 @@ func TestAWriteThatOnlyAnOldLeadersTailHasCanBeSalvaged(t *testing.T) {
 	}
 }
 
-// recoverWithoutATail returns once the leader is back, and some copy is kept.
+// recoverWithoutATail returns once the leader is back, and a copy of its log is kept.
 func recoverWithoutATail(ctx context.Context, t *testing.T, d *drill.Drill, harm func(dataDir string) error) error {
 	cut := powerCut{wake: func() {}}
+	cut.again = func() (bool, error) { // if the leader has had time to note the commit
+		signal(syscall.SIGSTOP, cut.leader.PID)
+		err := awaitNone(ctx, d, func(p sim.Process) bool { return p.PID == cut.leader.PID && !p.Paused })
+		if err == nil && tailHas(volume.DataDir(cut.leader.Dir), "last") {
+			return false, nil
+		}
+		signal(syscall.SIGCONT, cut.leader.PID)
+		return true, err
+	}
 	// Another client's write would put the commit into the leader's log.
 	wakeClients, err := stop(ctx, d, func(p sim.Process) bool { return p.Role == "gateway" })
 	err = errors.Join(err, cut.strike(ctx, t, d, sim.Unreachable))
@@ -64,6 +76,17 @@ func recoverWithoutATail(ctx context.Context, t *testing.T, d *drill.Drill, harm
 	cut.wake()
 	return errors.Join(awaitRecord(ctx, d, func(c fleet.Cluster) bool { return c.Opened > 1 }), d.Fleet.Revive(ctx, drill.All),
 		awaitRecord(ctx, d, func(c fleet.Cluster) bool {
-			return slices.ContainsFunc(c.Copies(), func(k fleet.Copy) bool { return k.Use == fleet.Kept })
+			return slices.ContainsFunc(c.Copies(), func(k fleet.Copy) bool { return k.Use == fleet.Kept && k.Volume == cut.leader.Volume })
 		}))
+}
+
+// tailHas reports whether a log has a put of that key above all that its volume shows to be committed.
+func tailHas(dataDir, key string) (found bool) {
+	if disk, err := etcddir.Read(dataDir); err == nil { // it may have been stopped within a write
+		_ = walfile.Locate(dataDir).Entries(disk.Log.After(max(disk.Commit.Index, disk.Applied.Index)), func(e walfile.Entry, _ []byte) error {
+			found = found || string(etcddb.Request(e).GetPut().GetKey()) == key
+			return nil
+		})
+	}
+	return found
 }

@@ -19,6 +19,6 @@ An operator with no list reads the ledger before it does anything for a person. 
 
 Refusing in the handshake, as agents do, would have replaced "was revoked" with a TLS error. So an operator's ports refuse each call instead, and leave that connection open long enough to say why.
 
-**Left open.** An operator that was away during the revocation, and is still cut off, goes by its old list. It can give that admin a token, and let her claim the store. Needing a quorum for those would stop a person from repairing a fleet that has none.
+**Left open,** and [fixed later](an-operator-that-was-away-took-a-revoked-admins-orders.md). An operator that was away during the revocation, and is still cut off, goes by its old list. It can give that admin a token, and let her claim the store. Needing a quorum for those would stop a person from repairing a fleet that has none.
 
 **Tests.** `ledger` `TestAnOperatorThatRestartsWithNoQuorumStillKnowsWhoWasRevoked` and `TestARebuildWithNoDiskKeepsTheRevocationsThatMachinesHold`, and `admin` `TestAnOrderThatIsUnderWayEndsWithItsGiversRevocation`.

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -82,6 +83,7 @@ func (s *Server) tellMachines(ctx context.Context, id pki.Identity, fresh, revok
 	for deadline := time.Now().Add(patience); ; time.Sleep(again) {
 		machines, err := s.Scheduler.Machines(ctx)
 		var saved atomic.Int64
+		var unheard sync.Map
 		var telling sync.WaitGroup
 		for _, m := range machines {
 			telling.Go(func() {
@@ -90,16 +92,34 @@ func (s *Server) tellMachines(ctx context.Context, id pki.Identity, fresh, revok
 				_, _ = api.TellRevoked.Call(ctx, s.Agents, m.Agent, revoked) // only what it has on its disk counts
 				if held, _ := api.ListRevoked.Call(ctx, s.Agents, m.Agent, rpc.None{}); !slices.ContainsFunc(fresh, func(one string) bool { return !held.Has(one) }) {
 					saved.Add(1)
+				} else {
+					unheard.Store(m.ID, true)
 				}
 			})
 		}
 		telling.Wait()
+		s.tellMembers(ctx, &unheard, revoked)
 		if err == nil && int(saved.Load()) >= min(restate.Witnesses, len(machines)) {
 			return nil
 		} else if ctx.Err() != nil || time.Now().After(deadline) {
 			return fleet.Refuse(fleet.OutOfReach, "the operators refuse %s, but only %d machines have saved that, so a rebuild of the ledger could forget it: run this again when more are back", id, saved.Load())
 		}
 	}
+}
+
+// tellMembers is for those on machines whose agents may be dead. Such a member goes on serving, by its voters' leases.
+func (s *Server) tellMembers(ctx context.Context, machines *sync.Map, revoked pki.Revoked) {
+	ctx, cancel := context.WithTimeout(ctx, agentPatience)
+	defer cancel()
+	var telling sync.WaitGroup
+	for r := range s.Store.Each {
+		for _, m := range r.Members {
+			if _, unheard := machines.Load(m.Machine); unheard && m.Address.Control != "" {
+				telling.Go(func() { _, _ = api.PushRevoked.Call(ctx, s.Members, m.Address.Control, revoked) })
+			}
+		}
+	}
+	telling.Wait()
 }
 
 // checkKey refuses to certify a key that was revoked, so that its holder makes another.
@@ -117,16 +137,28 @@ func (s *Server) checkKey(ctx context.Context, publicKey []byte) error {
 // certificate from running out, so that a lost ledger can still be brought back.
 var grantsNothing = []string{api.Ping.Path, api.ExchangeMoves.Path, api.SignCertificate.Path, "/metrics"}
 
-// Guard has an operator with a new disk read the ledger, and so who was revoked, before it does anything for a person.
+// Guard has an operator with a new disk read the ledger, and so who was revoked, before it does anything for a person. Any
+// operator confirms its list before it does more for one than a viewer may ask, since it may have missed a revocation.
 func (d Deps) Guard(next http.Handler) http.Handler {
-	return rpc.Guarded(d.Callers.noting(next), func(r *http.Request) error {
-		cert := r.TLS.PeerCertificates[0]
-		caller, _ := pki.IdentityOf(cert) // each method refuses a bad one
-		if caller.Role.Among(pki.Admin, pki.Provisioner, pki.Joining) && !slices.Contains(grantsNothing, r.URL.Path) && !d.Credentials.KnowsRevoked() {
-			if err := cmp.Or(d.Store.Sync(r.Context()), d.Credentials.Revoked().Check(cert)); err != nil {
-				return err
-			}
+	vetted := rpc.Vetted(d.Callers.noting(next), func(r *http.Request) error {
+		switch cert := r.TLS.PeerCertificates[0]; {
+		case !givesOrders(cert):
+			return nil
+		case r.URL.Path == api.ClaimStore.Path:
+			return d.Store.ConfirmUnrevokedSomehow(r.Context(), cert)
+		default:
+			return d.Store.ConfirmUnrevoked(r.Context(), cert)
+		}
+	})
+	return rpc.Guarded(vetted, func(r *http.Request) error {
+		if cert := r.TLS.PeerCertificates[0]; givesOrders(cert) && !slices.Contains(grantsNothing, r.URL.Path) && !d.Credentials.KnowsRevoked() {
+			return cmp.Or(d.Store.Sync(r.Context()), d.Credentials.Revoked().Check(cert))
 		}
 		return nil
 	})
+}
+
+func givesOrders(cert *x509.Certificate) bool {
+	caller, _ := pki.IdentityOf(cert) // each method refuses a bad one
+	return caller.Role.Among(pki.Admin, pki.Provisioner, pki.Joining)
 }

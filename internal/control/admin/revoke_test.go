@@ -2,6 +2,8 @@ package admin_test
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,9 +13,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/control/admin"
 	"requorum/internal/control/admin/admintest"
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -112,4 +117,70 @@ func TestRevokeSaysIfTheStoreHasNotSavedAClientsKey(t *testing.T) {
 	require.ErrorContains(t, order(t, bed, api.Revoke, pki.KeyOf([]byte("leaked")))(), "the backup store has not saved")
 	require.NoError(t, bed.Backups.Mark(t.Context()))
 	give(t, bed, api.Revoke, pki.KeyOf([]byte("leaked")))
+}
+
+func TestAnOperatorThatIsCutOffGivesNoAccessAndTakesNoOrder(t *testing.T) {
+	t.Parallel()
+	bed := admintest.Start(t)
+	listen := func() net.Listener {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = l.Close() })
+		return l
+	}
+	creds, own := bed.Credentials(pki.Operator, "op0"), listen()
+	require.NoError(t, creds.Revoke(nil), "its list is from before it was cut off")
+	config := ledger.Config{Dir: filepath.Join(t.TempDir(), "ledger"), Credentials: creds, Peers: map[fleet.OperatorID]string{}}
+	for name, l := range map[fleet.OperatorID]net.Listener{"op0": own, "op1": listen(), "op2": listen()} { // the others never answer
+		config.Peers[name] = fmt.Sprint("127.0.0.1:", l.Addr().(*net.TCPAddr).Port-1)
+	}
+	require.NoError(t, ledger.Create(config.Dir, "op0", config.Peers))
+	require.NoError(t, own.Close())
+	store, err := ledger.Start(t.Context(), config)
+	require.NoError(t, err)
+	defer store.Close()
+
+	mux, l := http.NewServeMux(), listen()
+	api.ClaimStore.Handle(mux, func(context.Context, string) (none rpc.None, _ error) { return none, nil })
+	hosts.IssueToken.Handle(mux, func(context.Context, hosts.TokenRequest) (none hosts.Token, _ error) { return none, nil })
+	hosts.Enrol.Handle(mux, func(context.Context, hosts.Enrolment) (none hosts.Enrolled, _ error) { return none, nil })
+	hosts.GetOperatorPart.Handle(mux, func(context.Context, rpc.None) (none hosts.Part, _ error) { return none, nil })
+	api.GetStatus.Handle(mux, func(context.Context, api.StatusRequest) (none api.Status, _ error) { return none, nil })
+	guarded := admin.Deps{Store: store, Credentials: creds, Callers: new(admin.Callers)}.Guard(mux)
+	go func() { _ = rpc.Serve(t.Context(), l, creds, guarded) }() // a failure fails every call
+
+	eve, token, at := rpc.NewClient(bed.Credentials(pki.Admin, "eve"), pki.Operator), rpc.NewClient(bed.Credentials(pki.Joining, "eve"), pki.Operator), l.Addr().String()
+	outcomes := make(chan error, 3)
+	go func() { _, err := api.ClaimStore.Call(t.Context(), eve, at, "mine"); outcomes <- err }()
+	go func() { _, err := hosts.IssueToken.Call(t.Context(), eve, at, hosts.TokenRequest{}); outcomes <- err }()
+	go func() {
+		_, err := hosts.Enrol.Call(t.Context(), token, at, hosts.Enrolment{Gateway: "hers"})
+		outcomes <- err
+	}()
+	for range cap(outcomes) {
+		require.ErrorContains(t, <-outcomes, "can't tell who has been revoked")
+	}
+	_, err = api.GetStatus.Call(t.Context(), eve, at, api.StatusRequest{})
+	require.NoError(t, err)
+	_, err = hosts.GetOperatorPart.Call(t.Context(), eve, at, rpc.None{})
+	require.NoError(t, err, "lost operators are replaced by it")
+}
+
+func TestAMemberWhoseAgentIsDeadIsToldOfARevocation(t *testing.T) {
+	t.Parallel()
+	bed := admintest.Start(t)
+	full, _ := keepRevocations(bed)
+	full.Store(true) // which is as good as dead, until the member has heard
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	leaked, mux, creds := pki.KeyOf([]byte("leaked")), http.NewServeMux(), bed.Credentials(pki.Member, "shop/uid-shop")
+	api.PushRevoked.Handle(mux, func(_ context.Context, revoked pki.Revoked) (none rpc.None, _ error) {
+		full.Store(!revoked.Has(leaked.String()))
+		return none, nil
+	})
+	go func() { _ = rpc.Serve(t.Context(), l, creds, mux) }() // a failure fails the order
+	shop := admintest.Healthy("shop", "z0r0m0")
+	shop.Record.Members[0].Address.Control = l.Addr().String()
+	bed.Add(shop)
+	give(t, bed, api.Revoke, leaked)
 }

@@ -2,12 +2,15 @@ package ledger
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
@@ -85,4 +88,26 @@ func TestARebuiltLedgerDoesNotClaimToListAllThatAnAdminFetched(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, want, whole, life)
 	}
+}
+
+func TestWithNoLedgerMostOperatorsMustSayThatAPersonIsNotRevoked(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	certOf := func(name string) *x509.Certificate {
+		text, err := os.ReadFile(b.credentials(pki.Admin, name).Dir.Cert())
+		require.NoError(t, err)
+		cert, _, err := pki.ReadCertificate(text)
+		require.NoError(t, err)
+		return cert
+	}
+	ada, eve := certOf("ada"), certOf("eve")
+	b.configs[0].Credentials.TurnAway(nil)
+	b.configs[1].Credentials.TurnAway(pki.Revoked{"admin/eve"}) // which no ledger tells op0
+	b.start(0)
+	require.ErrorContains(t, b.stores[0].askOthers(t.Context(), ada), "only 1 of the 3")
+	b.start(1)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.NoError(c, b.stores[0].askOthers(t.Context(), ada))
+		require.Equal(c, fleet.Denied, fleet.ReasonOf(b.stores[0].askOthers(t.Context(), eve)))
+	}, 2*time.Minute, 50*time.Millisecond)
 }

@@ -142,6 +142,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	s.chains = chains{store: cfg.Backups, fleet: cfg.Credentials.Fleet, own: s.own.ID()}
 	mux := http.NewServeMux()
 	rebuild.Handle(mux, s.rebuildUnlessRevoked)
+	listRevoked.Handle(mux, s.ownRevoked)
 	api.HoldLedger.Handle(mux, s.holdOwn)
 	api.ClaimLedger.Handle(mux, s.own.Claim)
 	if err := r.start(ctx, mux, s.keepProving, s.keepWatch); err != nil {

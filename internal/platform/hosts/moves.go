@@ -13,7 +13,7 @@ import (
 )
 
 // GetOperatorPart returns the settings that every operator has. It needs no ledger.
-var GetOperatorPart = rpc.New[rpc.None, Part]("hosts/operator-part", pki.Admin)
+var GetOperatorPart = rpc.New[rpc.None, Part]("hosts/operator-part", pki.Admin).Harmless()
 
 // Operators ask each other for moves at this rate, and machines and gateways, which are many, at that.
 const operatorMovesEvery, movesEvery = 500 * time.Millisecond, 5 * time.Second

@@ -57,11 +57,11 @@ var (
 	// as long as the upload does.
 	BackUp = rpc.New[BackUpRequest, fleet.Backup]("admin/back-up", pki.Admin, pki.Provisioner)
 	// ListBackups returns a cluster's backups, the freshest first. The cluster need not exist.
-	ListBackups = rpc.New[message.ClusterRef, []fleet.Backup]("admin/backups", pki.Admin, pki.Provisioner)
+	ListBackups = rpc.New[message.ClusterRef, []fleet.Backup]("admin/backups", pki.Admin, pki.Provisioner).Harmless()
 	// ListPredecessors returns the lost fleets' clusters that one was restored from, in turn, and that still have backups.
-	ListPredecessors = rpc.New[message.ClusterRef, []fleet.ClusterUID]("admin/predecessors", pki.Admin, pki.Provisioner)
+	ListPredecessors = rpc.New[message.ClusterRef, []fleet.ClusterUID]("admin/predecessors", pki.Admin, pki.Provisioner).Harmless()
 	// IsStoreEncrypted is for those who may not see the store's URL.
-	IsStoreEncrypted = rpc.New[rpc.None, bool]("admin/store-encrypted", pki.Admin, pki.Provisioner)
+	IsStoreEncrypted = rpc.New[rpc.None, bool]("admin/store-encrypted", pki.Admin, pki.Provisioner).Harmless()
 	// Erase removes all that the store has of a cluster that is not on record, and counts the objects.
 	Erase = rpc.New[EraseRequest, int]("admin/erase", pki.Admin)
 )

@@ -44,8 +44,8 @@ var ListRevoked = rpc.New[rpc.None, pki.Revoked]("agent/revoked", pki.Operator)
 // TellRevoked gives an agent the list ahead of its next lease.
 var TellRevoked = rpc.New[pki.Revoked, rpc.None]("agent/revoke", pki.Operator)
 
-// PushRevoked gives a member the list, if its agent can't write the file that they share.
-var PushRevoked = rpc.New[pki.Revoked, rpc.None]("member/revoke", pki.Agent)
+// PushRevoked gives a member the list, since its agent may be dead, or unable to write the file that they share.
+var PushRevoked = rpc.New[pki.Revoked, rpc.None]("member/revoke", pki.Agent, pki.Operator)
 
 // ListCallers returns who has called the operator in the last day.
-var ListCallers = rpc.New[rpc.None, []pki.Identity]("admin/callers", pki.Admin)
+var ListCallers = rpc.New[rpc.None, []pki.Identity]("admin/callers", pki.Admin).Harmless()

@@ -9,7 +9,7 @@ import (
 )
 
 // GetSetup returns what an operator was started with.
-var GetSetup = rpc.New[rpc.None, Setup]("admin/setup", pki.Admin)
+var GetSetup = rpc.New[rpc.None, Setup]("admin/setup", pki.Admin).Harmless()
 
 // Setup is the settings that only a restart of the operators changes.
 type Setup struct {

@@ -7,7 +7,7 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// What any operator answers about the backup store. None of it needs a ledger quorum.
+// What any operator answers about the backup store. None of it needs the ledger.
 var (
 	// AskStoreGrant tells an agent how to write to the store.
 	AskStoreGrant = rpc.New[rpc.None, message.StoreGrant]("operator/store-grant", pki.Agent)

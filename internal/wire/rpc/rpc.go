@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,6 +51,8 @@ type Method[Req, Reply any] struct {
 	NeedsTicket bool
 	// short streams may go by a line, and direct calls never do.
 	short, direct bool
+	// harmless calls are not Vetted.
+	harmless bool
 }
 
 // New declares the first version of a method.
@@ -72,6 +75,12 @@ func (m Method[Req, Reply]) Short() Method[Req, Reply] {
 // Direct returns a method that never goes by a line.
 func (m Method[Req, Reply]) Direct() Method[Req, Reply] {
 	m.direct = true
+	return m
+}
+
+// Harmless returns a method that changes nothing and gives no access, though viewers may not call it.
+func (m Method[Req, Reply]) Harmless() Method[Req, Reply] {
+	m.harmless = true
 	return m
 }
 
@@ -188,6 +197,11 @@ func (m Method[Req, Reply]) Admit(r *http.Request) (context.Context, error) {
 	if err != nil || !caller.Role.Among(m.Callers...) {
 		return nil, fleet.Refuse(fleet.Denied, "the certificate of %s may not call %s", caller, r.URL.Path)
 	}
+	if vet, _ := r.Context().Value(vetKey{}).(func(*http.Request) error); vet != nil && !m.harmless && !slices.Contains(m.Callers, pki.Viewer) {
+		if err := vet(r); err != nil {
+			return nil, err
+		}
+	}
 	return m.receiveTicket(context.WithValue(r.Context(), callerKey{}, r.TLS.PeerCertificates[0]), r.Header)
 }
 
@@ -231,6 +245,15 @@ func Guarded(calls http.Handler, check func(*http.Request) error) http.Handler {
 			return
 		}
 		calls.ServeHTTP(w, r)
+	})
+}
+
+type vetKey struct{}
+
+// Vetted is Guarded for only the methods that viewers may not call, unless they are Harmless.
+func Vetted(calls http.Handler, vet func(*http.Request) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), vetKey{}, vet)))
 	})
 }
 

@@ -72,7 +72,7 @@ func Start(t testing.TB, changes ...func(*api.Setup)) *Bed {
 	t.Cleanup(b.Store.Close)
 	<-b.Store.Ready()
 
-	deps, mux := admin.Deps{Store: b.Store, Credentials: creds, Authority: b.Authority, Scheduler: b.world, Inspector: b.world, Agents: rpc.NewClient(creds, pki.Agent)}, http.NewServeMux()
+	deps, mux := admin.Deps{Store: b.Store, Credentials: creds, Authority: b.Authority, Scheduler: b.world, Inspector: b.world, Agents: rpc.NewClient(creds, pki.Agent), Members: rpc.NewClient(creds, pki.Member)}, http.NewServeMux()
 	deps.Setup = api.Setup{Operators: fleet.OperatorZones{"op0": ""}, Lease: time.Minute, BackupEvery: time.Hour, BackupKeep: 24}
 	for _, change := range changes {
 		change(&deps.Setup)

@@ -146,6 +146,7 @@ func (p *planner) unproved() {
 		pending := p.putBack()
 		if !pending {
 			testified = p.takeTestimony(p.sealInDoubt())
+			p.sealOutrun()
 		}
 		if stale {
 			p.blockOn(doubt)
@@ -174,6 +175,30 @@ func (p *planner) sealInDoubt() fleet.Generation {
 		return c.Generation
 	}
 	return 0
+}
+
+// sealOutrun stops each member that runs on, though another copy has shown a later generation, or a commit that no voter has.
+func (p *planner) sealOutrun() {
+	c := p.Cluster
+	latest := max(c.Opened, c.Sighted.Later)
+	if p.Backup != nil {
+		latest = max(latest, p.Backup.Applied.Term.Generation())
+	}
+	lacksCommit := c.Sighted.Committed.Index != 0 && !slices.ContainsFunc(c.Members, func(m fleet.Member) bool {
+		t := p.Volumes[m.Volume].testimony()
+		return t == nil || t.Disk == nil || t.Disk.Log.Holds(c.Sighted.Committed)
+	})
+	for _, m := range c.Members {
+		agent := p.Volumes[m.Volume].Agent
+		if agent == nil || !agent.Running || agent.Identity.UID != c.UID || agent.Identity.Volume != m.Volume {
+			continue
+		}
+		g := agent.Identity.Generation()
+		if outrun := g < latest || lacksCommit && g == c.Sighted.Committed.Term.Generation(); outrun && agent.SealedThrough < g && p.sealInDoubt() < g {
+			p.out.Steps = slices.DeleteFunc(p.out.Steps, func(s Step) bool { return s.Volume == m.Volume && s.Testify != nil })
+			p.testify(m.Volume, g, admission.Down)
+		}
+	}
 }
 
 func (p *planner) blockOn(b *fleet.Block) {

@@ -140,7 +140,7 @@ func ledgerRebuildCommand(g *globals) *cobra.Command {
 					fmt.Fprintf(w, "Blocked until more of their volumes can be read, or an override: %s.\n", firstFew(rebuilt.Unproved, namesShown))
 				}
 				if rebuilt.StoreUnread {
-					fmt.Fprintln(w, "The backup store could not be read. A cluster that may have gone on elsewhere stays blocked until it can.")
+					fmt.Fprintln(w, "The backup store could not be read, or took no note of the rebuild. Every cluster stays blocked until it is back.")
 				}
 				fmt.Fprintf(w, "Put back any specs that were lost with: %s\n", g.command("apply -f FLEET"))
 			})

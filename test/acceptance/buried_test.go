@@ -83,6 +83,9 @@ func (h smallHosts) reviveOverADeletedNamesake(port int) {
 	require.NoError(h.t, os.Remove(strings.TrimSuffix(records[0], ".record")+".deleted"))
 	require.NoError(h.t, os.Remove(mark))
 	require.NoError(h.t, os.Rename(h.store, h.store+".away"))
+	// An empty store stands in for it, since no cluster goes on without one.
+	require.NoError(h.t, os.Mkdir(h.store, 0o700))
+	require.NoError(h.t, os.WriteFile(mark, nil, 0o600))
 
 	h.turnOn(h.machines...)
 	h.rebuild()

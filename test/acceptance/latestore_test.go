@@ -37,13 +37,14 @@ func TestAStoreThatWasAwayForARebuildIsMarkedOnlyByAClaim(t *testing.T) {
 	require.NoError(t, os.MkdirAll(h.store, 0o700))
 
 	h.rebuild()
-	h.await(message.Healthy, 1)
+	h.awaitWaitForTheStore()
 	out, err := h.try("backup", "shop")
 	require.Error(t, err, "the mount point was marked")
 	require.Contains(t, out, "may not be mounted")
 
 	require.NoError(t, os.Rename(filepath.Join(away, "shop"), filepath.Join(h.store, "shop")))
 	h.run("store", "claim")
+	h.await(message.Healthy, 1)
 	h.eventually(func(t *assert.CollectT) { h.mustRun(t, "backup", "shop") })
 	complete, err := filepath.Glob(filepath.Join(h.store, "~operators", "*", "complete.txt"))
 	require.NoError(t, err)

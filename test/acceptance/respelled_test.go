@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"requorum/internal/core/message"
 )
 
 // Each operator of a local fleet has a URL of its own for the store.
@@ -31,7 +29,7 @@ func TestNoOperatorMarksAStoreWhoseDiskWasMissingForARebuild(t *testing.T) {
 		out, err := u.try("ledger", "rebuild", "--accept-data-loss", "--reason", "its disks died")
 		require.NoError(t, err, out)
 	})
-	u.await(message.Healthy, 1)
+	u.awaitWaitForTheStore()
 	for range 10 { // each operator tries as soon as it has the ledger
 		require.NoFileExists(t, filepath.Join(store, "requorum-store.txt"))
 		time.Sleep(time.Second)

@@ -1,12 +1,14 @@
 package acceptance
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/access"
@@ -56,6 +58,46 @@ func TestARebuildBlocksAClusterWhoseDeletionStillWaited(t *testing.T) {
 	h.requireBlockedByADeletion()
 	h.run("delete", "shop", "--destroy-data", "--no-backup", "--confirm-stopped")
 	h.awaitNone()
+}
+
+// awaitWaitForTheStore waits until a rebuilt ledger says that of shop.
+func (u user) awaitWaitForTheStore() {
+	u.eventually(func(t *assert.CollectT) {
+		doubt := report[access.Explanation](t, u, "explain", "shop").Record.Unproved
+		require.NotNil(t, doubt)
+		require.Equal(t, fleet.StoreAway, doubt.Cause)
+	})
+}
+
+func TestARebuildWithoutTheStoreWaitsForItsWordOfADeletion(t *testing.T) {
+	t.Parallel()
+	h := onSmallHosts(t, 11000)
+	h.create()
+	h.savedRows()
+	h.stop[h.machines[0]]()
+	h.stop[h.machines[1]]()
+	h.run("delete", "shop", "--destroy-data", "--no-backup")
+	h.awaitStoredDeletion(true)
+	h.stop[h.operator]()
+	mark := filepath.Join(h.store, "requorum-store.txt")
+	require.NoError(t, os.Remove(mark))
+	bringBack := h.takeFromStore("shop")
+	h.turnOn(h.machines[:2]...)
+	h.rebuild()
+	h.awaitWaitForTheStore()
+	h.eventually(func(t *assert.CollectT) {
+		out, err := h.try("override", "shop", "--plan", report[shownPlan](t, h.user, "plan", "shop").ID, "--accept-data-loss", "--confirm-stopped", "--reason", "it is wanted")
+		require.Error(t, err)
+		require.Contains(t, out, "until the backup store is back")
+	})
+
+	bringBack()
+	require.NoError(t, os.WriteFile(mark, nil, 0o600))
+	h.eventually(func(t *assert.CollectT) {
+		out, _ := h.try("explain", "shop")
+		require.Contains(t, out, "requorum delete shop --destroy-data")
+	})
+	h.requireBlockedByADeletion()
 }
 
 // copyBesideADeletion leaves the fleet off and as it was with shop, and the store with the note of its deletion.

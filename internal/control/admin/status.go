@@ -206,6 +206,8 @@ func cause(s api.Status) string {
 		return "clusters that another fleet left in the backup store wait to be restored"
 	case s.SilentMachines == 0 && len(s.Blocked) == 1 && (s.Blocked[0].Cause == fleet.Behind || s.Blocked[0].Cause == fleet.Condemned) && s.Counts.Blocked == s.Counts.Down():
 		return "the backup store shows writes or deletions that this fleet lacks"
+	case s.SilentMachines == 0 && len(s.Blocked) == 1 && s.Blocked[0].Cause == fleet.StoreAway && s.Counts.Blocked == s.Counts.Down():
+		return "the rebuilt ledger waits for the backup store"
 	case s.SilentMachines == 0 && len(s.Unwell) > 0:
 		return fmt.Sprintf("%s is %s", s.Unwell[0].Place, s.Unwell[0].Health)
 	case s.SilentMachines == 0:

@@ -54,6 +54,16 @@ func (s *Store) noteDeleted(ctx context.Context, r Record) ([]*pb.RequestOp, err
 
 // TellMachinesOfDeletion has those that hold the ledger's floor remember a deletion. It fails unless two do, which a rebuild needs.
 func (s *Store) TellMachinesOfDeletion(ctx context.Context, c fleet.Cluster) error {
+	return tellMachines(ctx, s, api.NoteDeletion, c.Spec.Name, fleet.DeletedCluster{Name: c.Spec.Name, UID: c.UID})
+}
+
+// TellMachinesOfDeletionOrder is that for one which has only begun.
+func (s *Store) TellMachinesOfDeletionOrder(ctx context.Context, r Record) error {
+	order := fleet.DeletionOrder{DeletedCluster: fleet.DeletedCluster{Name: r.Spec.Name, UID: r.UID}, Version: int64(r.Version)}
+	return tellMachines(ctx, s, api.NoteDeletionOrder, r.Spec.Name, order)
+}
+
+func tellMachines[Note any](ctx context.Context, s *Store, tell rpc.Method[Note, rpc.None], name fleet.ClusterName, note Note) error {
 	p, _, err := get[places](ctx, s, placesKey)
 	if err != nil {
 		return err
@@ -64,14 +74,14 @@ func (s *Store) TellMachinesOfDeletion(ctx context.Context, c fleet.Cluster) err
 	var calls sync.WaitGroup
 	for id, agent := range p.Agents {
 		calls.Go(func() {
-			if _, err := api.NoteDeletion.Call(ctx, rpc.To(s.surveyor.Agents, string(id)), agent, fleet.DeletedCluster{Name: c.Spec.Name, UID: c.UID}); err == nil {
+			if _, err := tell.Call(ctx, rpc.To(s.surveyor.Agents, string(id)), agent, note); err == nil {
 				told.Add(1)
 			}
 		})
 	}
 	calls.Wait()
 	if int(told.Load()) < min(restate.Witnesses, len(p.Agents)) {
-		return fmt.Errorf("the deletion of %s waits for the backup store or %d machines to take note of it", c.Spec.Name, restate.Witnesses)
+		return fmt.Errorf("the deletion of %s waits for the backup store or %d machines to take note of it", name, restate.Witnesses)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ var fates = map[string]fate{
 	adoptionPrefix: restated, // each is doubted until its two clusters have been asked
 	settingsKey:    restated, // from what machines remember, and the wardens are lost
 	startsKey:      restated, // a new start voids every floor of the ledger
+	rebuildKey:     restated, // each rebuild has a name of its own
 	rowPrefix:      restated, // volumes that were found are added, and those that were deleted are ended
 	rowsHead:       restated,
 

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 
@@ -108,7 +107,7 @@ func (s *Store) ShareLostFleet(ctx context.Context) error {
 	if err != nil || s.authority == nil {
 		return err
 	} else if version == 0 {
-		return s.recallLate(ctx)
+		return s.recallLate(ctx, nil)
 	}
 	stored, err := s.storedLostFleet(ctx)
 	if err != nil || bytes.Equal(stored.Voucher, known.Voucher) {
@@ -150,14 +149,24 @@ func (s *Store) storedLostFleet(ctx context.Context) (none fleet.LostFleet, _ er
 	return stored, err
 }
 
-func (s *Store) recallLate(ctx context.Context) error {
+// recallBeforeProof is for a survey that may let clusters go on. A member that joined first would refuse the lost fleet's clients.
+func (s *Store) recallBeforeProof(ctx context.Context, survey restate.Survey) error {
+	if _, version, err := get[acceptedFleet](ctx, s, lostFleetKey); err != nil || version != 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return s.recallLate(ctx, storedClusters(survey))
+}
+
+func (s *Store) recallLate(ctx context.Context, clusters []backup.Cluster) error {
 	if rebuilt, err := s.WasRebuilt(ctx); !rebuilt {
 		return err
 	}
-	var clusters []backup.Cluster
 	for r := range s.Each {
 		clusters = append(clusters, backup.Cluster{Name: r.Spec.Name, UID: r.UID})
 	}
+	clusters = slices.Compact(slices.SortedFunc(slices.Values(clusters), func(a, b backup.Cluster) int { return cmp.Compare(a.UID, b.UID) }))
 	writes, revoked, err := s.recallLostFleet(ctx, clusters)
 	if len(writes) == 0 {
 		return err
@@ -171,19 +180,13 @@ func (s *Store) recallLate(ctx context.Context) error {
 	return err
 }
 
-// recallForRebuild does not fail, since a rebuild must work without the backup store.
-func (s *Store) recallForRebuild(ctx context.Context, survey restate.Survey) (writes []*pb.RequestOp, revoked []string) {
-	var clusters []backup.Cluster
+func storedClusters(survey restate.Survey) (clusters []backup.Cluster) {
 	for name, found := range survey.Clusters {
 		for _, stored := range found.Stored {
 			clusters = append(clusters, backup.Cluster{Name: name, UID: stored.UID})
 		}
 	}
-	writes, revoked, err := s.recallLostFleet(ctx, clusters)
-	if err != nil {
-		slog.Warn("new members accept no lost fleet's clients until the backup store can be read", "error", err)
-	}
-	return writes, revoked
+	return clusters
 }
 
 // recallLostFleet returns the writes that put back what the ledger lacks, and the revocations that must come with them.

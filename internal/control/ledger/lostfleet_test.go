@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/pki"
@@ -14,6 +15,19 @@ import (
 
 func TestALostFleetThatARebuildCouldNotReadIsRecalledLater(t *testing.T) {
 	t.Parallel()
+	recallsLostFleet(t, func(s *Store) error { return s.ShareLostFleet(t.Context()) })
+}
+
+// A member that joined first would refuse its clients.
+func TestALostFleetIsRecalledBeforeAnyClusterGoesOn(t *testing.T) {
+	t.Parallel()
+	recallsLostFleet(t, func(s *Store) error {
+		_, _, err := s.prove(t.Context(), []fleet.ClusterName{"shop"}, restate.Survey{})
+		return err
+	})
+}
+
+func recallsLostFleet(t *testing.T, recall func(*Store) error) {
 	dir, b, ctx := t.TempDir(), newBed(t, 1), t.Context()
 	store, err := backup.Open(ctx, dir)
 	require.NoError(t, err)
@@ -31,7 +45,7 @@ func TestALostFleetThatARebuildCouldNotReadIsRecalledLater(t *testing.T) {
 	require.NoError(t, store.NoteSuccession(ctx, backup.Cluster{Name: "bank", UID: "old"}, fleet.Position{}, "closed"))
 	require.NoError(t, store.NoteAccepted(ctx, backup.Cluster{Name: "shop", UID: "new"}, "old"))
 
-	b.configs[0].Backups, b.configs[0].Authority = store, b.authority
+	b.configs[0].Scheduler, b.configs[0].Backups, b.configs[0].Authority = noVolumes{}, store, b.authority
 	b.start(0)
 	b.ready(0)
 	_, err = b.stores[0].Put(ctx, Record{Cluster: fleet.NewCluster("new", fleet.Spec{Name: "shop", Members: 3})}, nil)
@@ -41,7 +55,7 @@ func TestALostFleetThatARebuildCouldNotReadIsRecalledLater(t *testing.T) {
 	require.NoError(t, b.stores[0].Sync(ctx))
 	rebuilt := fleet.Override{Cluster: OverrideOfLedger}
 	require.NoError(t, update(ctx, b.stores[0], overrideKey(rebuilt), func(o *fleet.Override) { *o = rebuilt }))
-	require.NoError(t, b.stores[0].ShareLostFleet(ctx))
+	require.NoError(t, recall(b.stores[0]))
 	for range 2 { // as the cache follows it, and as it loads it
 		require.NoError(t, b.stores[0].Sync(ctx))
 		accepted, was, err := b.stores[0].Predecessor("new")

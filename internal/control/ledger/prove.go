@@ -200,8 +200,15 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 	for _, name := range names {
 		before[name] = s.cache.record(name)
 	}
+	number, err := s.runningNumber(ctx)
+	if err != nil {
+		return survey, nil, err
+	}
 	if survey, err = s.surveyor.Survey(ctx, names, earlier); err != nil {
 		return survey, nil, err
+	}
+	if number.taken {
+		number = number.unless(s.recallBeforeProof(ctx, survey))
 	}
 	if err := s.Sync(ctx); err != nil {
 		return survey, nil, err
@@ -211,7 +218,7 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 		if exists != (was != nil) || exists && was.UID != now.UID {
 			continue // it was made or deleted meanwhile
 		}
-		found := survey.Clusters[name]
+		found := number.amend(survey.Clusters[name])
 		deleted, err := s.read(ctx, under(deletedOf(name)))
 		if err != nil {
 			return survey, nil, err
@@ -224,7 +231,6 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 			return survey, nil, err
 		}
 		found.Deleted, found.Version = deletedUIDs(deleted)[name], s.cache.version()
-		found.EarlierRebuilds = fleet.Rebuilds(max(s.rebuilds.Load(), 1) - 1)
 		if why := restate.ShowsOld(s.CopyOf(now), found); why != "" {
 			return survey, nil, s.distrust(generation, why)
 		}

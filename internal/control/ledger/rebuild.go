@@ -308,7 +308,10 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 		value, failed := encode(data, "")
 		writes, err = append(writes, putOp(key, value)), errors.Join(err, failed)
 	}
-	put(startsKey, []fleet.LedgerStart{{ID: (earlier + 1).StartID(rand.Text())}}) // which voids every floor
+	id := rand.Text()
+	number := s.takeNumber(ctx, id, earlier)
+	put(rebuildKey, id)
+	put(startsKey, []fleet.LedgerStart{{ID: (number.earlier + 1).StartID(rand.Text())}}) // which voids every floor
 	put(overrideKey(override), override)
 	if err := doubtAdoptions(ctx, staged, put); err != nil {
 		return err
@@ -322,14 +325,15 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 	if kept := survey.Policy.Revision; kept > 0 && (len(stored.Kvs) == 0 || stored.Kvs[0].ModRevision < kept) {
 		settings.Adopt(survey.Policy.Policy)
 	}
-	recalled, revoked := s.recallForRebuild(ctx, survey)
+	recalled, revoked, failed := s.recallLostFleet(ctx, storedClusters(survey))
+	number = number.unless(failed)
 	settings.AlsoRevoke(append(revoked, survey.Revoked...))
 	put(settingsKey, settings)
 	writes = append(writes, recalled...)
 	for _, name := range slices.Sorted(maps.Keys(survey.Clusters)) {
-		old, found := *cmp.Or(left.records[name], new(Record)), survey.Clusters[name]
+		old, found := *cmp.Or(left.records[name], new(Record)), number.amend(survey.Clusters[name])
 		found.Deleted, out.StoreUnread = deleted[name], out.StoreUnread || found.StoreUnread
-		found.EarlierRebuilds, found.Inferred = earlier, inferred
+		found.Inferred = inferred
 		next, exists := restate.Record(s.CopyOf(old), found)
 		if len(restate.Destroyed(s.CopyOf(Record{next, old.Version}), found)) > 0 {
 			s.Suspect(name) // which takes them off the list

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,6 +15,27 @@ import (
 // Both rebuilds begin from the same old disks, and no volume shows what was decided in between.
 func TestASecondRebuildUsesNoGenerationOfTheFirst(t *testing.T) {
 	t.Parallel()
+	rebuildTwice(t, func(*site) {})
+}
+
+// No machine that heard of the first rebuild is left, and the store took no floor from it.
+func TestASecondRebuildThatHearsNoFloorUsesNoGenerationOfTheFirst(t *testing.T) {
+	t.Parallel()
+	rebuildTwice(t, func(s *site) {
+		for i := range s.holders {
+			require.NoError(t, os.Remove(s.holderFile(i)))
+			s.restartHolder(i)
+		}
+		floors, err := filepath.Glob(filepath.Join(s.store, "~operators", "*", "*.floor"))
+		require.NoError(t, err)
+		require.NotEmpty(t, floors)
+		for _, path := range append(floors, filepath.Join(filepath.Dir(floors[0]), "once")) {
+			require.NoError(t, os.RemoveAll(path))
+		}
+	})
+}
+
+func rebuildTwice(t *testing.T, between func(*site)) {
 	s := newSite(t, 3, 3)
 	a := newRecord("a")
 	a.Generation, a.Opened = 1, 1
@@ -43,6 +65,7 @@ func TestASecondRebuildUsesNoGenerationOfTheFirst(t *testing.T) {
 		return rebuilt.NextGeneration()
 	}
 	first := nextGeneration()
+	between(s)
 	require.GreaterOrEqual(t, nextGeneration(), first+fleet.RebuildLeap)
 }
 

@@ -28,6 +28,7 @@ type toldSpec struct {
 
 // tellSpecs sees that the backup store has the present spec of each owned cluster, for the restore of a lost site.
 // So it does for a deletion, which may wait for long before its record goes, and for the lapse of an override.
+// Machines are told of a deletion that the store does not take.
 // A replica can't know what the last owner had yet to tell, so it tells each once.
 func (o *Operator) tellSpecs(ctx context.Context) {
 	known := map[fleet.ClusterUID]*toldSpec{}
@@ -67,6 +68,11 @@ func (o *Operator) tellSpecs(ctx context.Context) {
 			if err != nil {
 				slog.Debug("the backup store has yet to hear of a spec", "cluster", r.Spec.Name, "error", err)
 				retry = time.Now().Add(tellEvery)
+			}
+			if err != nil && r.Deleting {
+				if err := o.store.TellMachinesOfDeletionOrder(ctx, r); err != nil {
+					slog.Debug("machines have yet to hear of a deletion", "cluster", r.Spec.Name, "error", err)
+				}
 			}
 		}
 	})

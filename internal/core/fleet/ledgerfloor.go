@@ -50,6 +50,11 @@ func (n Rebuilds) StartID(random string) string {
 // Rebuilds is that of the ledger which gave the floor.
 func (f LedgerFloor) Rebuilds() Rebuilds {
 	_, digits, _ := strings.Cut(f.Start, "+")
+	return ParseRebuilds(digits)
+}
+
+// ParseRebuilds returns zero for anything but a count.
+func ParseRebuilds(digits string) Rebuilds {
 	n, err := strconv.ParseUint(digits, 10, 10)
 	if err != nil { // no ledger gave a larger count, which would use up the generations
 		return 0

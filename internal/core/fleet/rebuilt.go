@@ -9,6 +9,9 @@ import (
 // them above any that the lost decisions used.
 const RebuildLeap = 1000
 
+// StoreAway is the cause of a block that lasts until the backup store has been read, and has given the rebuild its number.
+const StoreAway Reason = "store-away"
+
 // Above is a number that no generation or serial number has passed unless the ledger was rebuilt more than n times. Two rebuilds
 // may see the same volumes, and must not leap to the same number.
 func (n Rebuilds) Above() uint32 { return uint32(n) * 100 * RebuildLeap }

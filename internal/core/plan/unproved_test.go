@@ -164,3 +164,44 @@ func TestANamesakesVolumeIsNeverDestroyed(t *testing.T) {
 		deleted(s)
 	}), "the record stands for whichever cluster its volumes hold")
 }
+
+func TestVotersThatWereOutrunAreSealedWhileTheRecordIsUnproved(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*scene)
+		sealed bool
+	}{
+		"nothing speaks against them":        {func(*scene) {}, false},
+		"they have the commit that was seen": {func(s *scene) { s.Cluster.Sighted.Committed = entry(12) }, false},
+		"they lack it":                       {func(s *scene) { s.Cluster.Sighted.Committed = entry(13) }, true},
+		"a mirror or the archive is later":   {func(s *scene) { s.Cluster.Sighted.Later = 2 }, true},
+		"a backup is later": {func(s *scene) {
+			s.Backup = &fleet.Backup{Applied: fleet.Position{Term: fleet.Generation(2).FirstTerm()}}
+		}, true},
+		"the record is later": {func(s *scene) { s.Cluster.Generation, s.Cluster.Opened = 2, 2 }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := healthy(3)
+			s.Cluster.Phase, s.Cluster.Unproved = fleet.Closing, &fleet.Block{Plan: "u1", Cause: fleet.Empty}
+			for n := 1; n <= 3; n++ {
+				s.testify(n, 12, 0)
+				s.see(n, func(v *Seen) { v.Agent.Running = true })
+			}
+			test.change(s)
+			s.next()
+			seals := slices.DeleteFunc(s.last.Steps, func(step Step) bool { return step.Testify == nil || step.Testify.Seal != 1 })
+			require.Len(t, seals, map[bool]int{true: 3}[test.sealed])
+		})
+	}
+}
+
+func TestNoOverrideIsGivenUntilTheStoreHasNumberedTheRebuild(t *testing.T) {
+	s := healthy(3)
+	s.loseQuorum()
+	s.Cluster.Phase, s.Cluster.Unproved = fleet.Closing, &fleet.Block{Plan: "u1", Cause: fleet.StoreAway}
+	for n := 1; n <= 3; n++ {
+		s.testify(n, 12, 1)
+	}
+	s.after(lease)
+	_, err := Accept(&s.Cluster, Assess(s.Observation, nil), message.OverrideRequest{Plan: s.Cluster.Blocked.Plan, ConfirmedStopped: true}, "dana", s.Now)
+	require.ErrorContains(t, err, "until the backup store is back")
+}

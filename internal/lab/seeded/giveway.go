@@ -69,6 +69,10 @@ func (w *world) tellStore(tell reconcile.TellStore) error {
 	}
 	w.announcement = &fleet.RecordCopy{Fleet: fleetID, Version: int64(tell.Next.Version), Record: tell.Next.Cluster}
 	w.truth.announced = max(w.truth.announced, tell.Next.Opened)
+	if strike := w.hearsay.onceTold; strike != nil {
+		w.hearsay.onceTold = nil
+		w.after(nil, 0, strike)
+	}
 	return nil
 }
 

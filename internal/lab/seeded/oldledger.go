@@ -42,6 +42,9 @@ var oldLedgers = []fault{
 		})
 	})},
 	{"a seal that a survey saw is undone", once(undoSightedSeals)},
+	{"a generation that a survey saw is undone", once(undoSightedGeneration)},
+	{"ledger lost with the keepers' seals", once(undoUnseenSeals)},
+	{"ledger lost once the store is told of an opening", once(loseAnnounced)},
 	{"lost generation returns after an override's decision", once(returnLost)},
 	{"ledger lost before an override opens", once(loseUnopened)},
 	{"ledger goes back to before a seal that left no mark", once(func(w *world, leader *process) {

@@ -165,7 +165,7 @@ func (w *world) endLedger(left fleet.RecordCopy, why string) {
 	w.after(nil, w.mix.lease*11/10+w.between(0, 5*time.Second), func() {
 		w.voidCalls()
 		found := w.survey(ledgerHost)
-		found.EarlierRebuilds = fleet.Rebuilds(l.rebuilds)
+		found.EarlierRebuilds = w.hearsay.earlierRebuilds(l.rebuilds, found)
 		c, exists := restate.Record(left, found)
 		if !exists {
 			if len(w.truth.openings) > 0 {
@@ -253,6 +253,7 @@ func (w *world) prove() {
 		return
 	}
 	found := w.survey(ledgerHost)
+	found.EarlierRebuilds = w.hearsay.earlierRebuilds(l.rebuilds-1, found)
 	if why := restate.ShowsOld(l.copy(), found); why != "" {
 		w.count("old ledger shown by two machines")
 		w.endLedger(l.copy(), why)
@@ -304,14 +305,16 @@ func (w *world) restated(c fleet.Cluster) {
 	}
 	switch last := t.opened(); {
 	case c.Deleting:
+	case w.hearsay.deletion != nil && c.Opened != 0:
+		w.breach("a rebuild undoes no deletion", "the store has the order, and the record is proved")
 	case c.Opened < last && w.erased(last):
 		w.endExcused("with every trace of a generation erased")
 	case c.Opened < last:
 		w.breach("a rebuild finds the last generation that opened", "it has %d, and %d opened", c.Opened, last)
 	case c.Opened == last && t.tips[last] != nil && c.History < t.tips[last].history:
 		w.breach("a rebuild finds the history that is served", "it has %d, and generation %d is on %d", c.History, last, t.tips[last].history)
-	case c.Opened > last && t.override != nil && t.announced <= last && t.tips[last] != nil && c.History > t.tips[last].history && w.stillHeld(last):
-		w.breach("a rebuild opens no override", "it takes generation %d for opened, and the store was never told", c.Opened)
+	case c.Opened > last && t.override != nil && t.tips[last] != nil && c.History > t.tips[last].history && w.stillHeld(last):
+		w.breach("a rebuild opens no override", "it takes generation %d for opened, beside a voter that was given up", c.Opened)
 	case c.Phase == fleet.Open && c.Opened > last:
 		w.opened(c.Opened)
 	}

@@ -13,6 +13,11 @@ var hearsayBlows = []fault{
 	{"ledger lost beside another site's deletion", once(deleteElsewhere)},
 	{"store has another copy's generation", once(storeRunsAhead)},
 	{"ledger lost with its list of machines", once(loseMachineList)},
+	{"ledger lost beside a deletion, with the store away", once(func(w *world, leader *process) {
+		w.loseStore()
+		deleteElsewhere(w, leader)
+	})},
+	{"ledger lost twice, with no word of the first rebuild", once(loseUnheard)},
 }
 
 // hearsay is what those blows add to a survey, or take from it.
@@ -21,6 +26,52 @@ type hearsay struct {
 	deletion *fleet.RecordCopy
 	// unknown are the machines that no list has, until they are heard again.
 	unknown []*machine
+	// unheard is set if only the store knows how often the ledger was rebuilt.
+	unheard bool
+	// mirrorsAfter, if set, is the last generation whose mirrors a survey reads.
+	mirrorsAfter fleet.Generation
+	// unread, if set, is a volume that no survey reads. Those that are still blank are then left out, as if they had yet to be made.
+	unread fleet.VolumeID
+	// onceTold strikes when the store next hears of an override's opening.
+	onceTold func()
+}
+
+// earlierRebuilds is what a survey knows of that many.
+func (h hearsay) earlierRebuilds(n int, found restate.Findings) fleet.Rebuilds {
+	if h.unheard && found.StoreUnread {
+		return 0
+	}
+	return fleet.Rebuilds(max(n, 0))
+}
+
+func (w *world) loseStore() {
+	w.storeDown++
+	w.lasting("the store's outage", func() { w.storeDown-- })
+}
+
+// loseUnheard loses a rebuilt ledger as it decides an override, which no volume then shows.
+func loseUnheard(w *world, leader *process) {
+	w.every(nil, proveEvery, w.prove)
+	w.hideMajority(leader)
+	loseLedger(w, aim{})
+	w.at("certified", func() {
+		w.after(nil, 0, func() {
+			used, rebuilds := w.ledger.record.Generation, w.ledger.rebuilds
+			if w.calm != 0 || rebuilds == 0 || w.ledger.ended || w.ledger.record.Deleting {
+				return
+			}
+			w.loseStore()
+			w.hearsay.unheard, w.calmHeldUntil = true, w.now+3*w.mix.lease+20*time.Second
+			w.ledger.floors = fleet.Floors{}
+			w.restartOperators()
+			w.endLedger(fleet.RecordCopy{}, "it is lost")
+			w.every(nil, 50*ms, func() {
+				if c := w.ledger.record; w.ledger.rebuilds > rebuilds && c.Phase == fleet.Opening && c.Generation <= used {
+					w.breach("one decision for each generation", "generation %d began, and a lost ledger had begun %d", c.Generation, used)
+				}
+			})
+		})
+	})
 }
 
 func (h hearsay) amend(found restate.Findings, machines []*machine) restate.Findings {
@@ -30,12 +81,26 @@ func (h hearsay) amend(found restate.Findings, machines []*machine) restate.Find
 		}
 		found.Stored[0].Copy = h.deletion
 	}
+	if h.mirrorsAfter != 0 {
+		found.Mirrors = filter(found.Mirrors, func(m fleet.MirrorTestimony) bool { return m.Of.Generation() <= h.mirrorsAfter })
+	}
+	if h.unread != "" {
+		found.Volumes = filter(found.Volumes, func(f restate.Finding) bool {
+			return f.Where.ID == h.unread || f.Testimony == nil || f.Testimony.Identity != fleet.Identity{}
+		})
+		if i := slices.IndexFunc(found.Volumes, func(f restate.Finding) bool { return f.Where.ID == h.unread }); i >= 0 {
+			found.Volumes[i] = restate.Finding{Where: found.Volumes[i].Where}
+		}
+	}
 	if h.unknown != nil {
-		found.Forgot, found.Known = true, map[fleet.MachineID]bool{}
+		found.Known = map[fleet.MachineID]bool{}
 		for _, m := range machines {
 			found.Known[m.ID] = !slices.Contains(h.unknown, m)
 		}
 		found.Volumes = filter(found.Volumes, func(f restate.Finding) bool { return found.Known[f.Where.Machine] })
+		for _, m := range machines { // as if the later generation had moved on from the keepers' machines
+			found.Known[m.ID] = found.Known[m.ID] || h.mirrorsAfter != 0 && len(m.kept) > 0
+		}
 	}
 	return found
 }
@@ -87,9 +152,13 @@ func loseMachineList(w *world, leader *process) {
 			for _, mend := range w.undo[first:] {
 				mend()
 			}
-			w.storeDown++
+			if w.chance(0.5) {
+				w.loseStore()
+			} else {
+				w.hearsay.mirrorsAfter = leader.bornAs.Generation()
+			}
 			w.hearsay.unknown = later
-			w.lasting("their absence", all(w.sever(later, w.disksOn(later)), func() { w.storeDown, w.hearsay.unknown = w.storeDown-1, nil }))
+			w.lasting("their absence", all(w.sever(later, w.disksOn(later)), func() { w.hearsay.unknown, w.hearsay.mirrorsAfter = nil, 0 }))
 			w.calmHeldUntil = w.now + 2*w.mix.lease + 10*time.Second
 			w.ledger.floors = fleet.Floors{}
 			w.restartOperators()

@@ -47,6 +47,63 @@ func undoSightedSeals(w *world, leader *process) {
 	})
 }
 
+// undoSightedGeneration brings a later generation's volumes back as they were before it, once a survey has seen its mirror.
+// No later survey reads that mirror.
+func undoSightedGeneration(w *world, leader *process) {
+	closed := leader.id.Generation()
+	loseNewest(w, leader, 0, func(mend func()) {
+		w.every(nil, time.Second, func() {
+			later := func(m fleet.MirrorTestimony) bool {
+				return m.Of.Generation() > closed && m.Disk != nil && m.Disk.Log.Last.Term > m.Of.Generation().FirstTerm()
+			}
+			if l := &w.ledger; w.calm != 0 || l.down > 0 || l.record.Unproved == nil || l.record.Override != nil || !slices.ContainsFunc(w.survey(ledgerHost).Mirrors, later) {
+				return
+			}
+			w.prove()
+			for _, d := range filter(w.volumes, func(d *disk) bool { return d.own() && d.manifest.Identity.Generation() > closed }) {
+				if i := slices.IndexFunc(d.past, func(c contents) bool { return c.manifest.SealedThrough >= closed }); i > 0 {
+					w.undoTo(d, d.past[i-1])
+				}
+			}
+			w.hearsay.mirrorsAfter = closed
+			w.lasting("the mirrors' absence", func() { w.hearsay.mirrorsAfter = 0 })
+			mend()
+		})
+	})
+}
+
+// undoUnseenSeals loses the ledger as a lone voter opens. Its volume can't be read, and the keepers have gone back to before it began.
+func undoUnseenSeals(w *world, leader *process) {
+	w.watchLedger()
+	old, closed := w.withFollowers(leader), leader.id.Generation()
+	mend := w.lasting("the partition", w.sever(old, w.disksOn(old)))
+	w.at("opened", func() {
+		source := w.ledger.record.Origin.Source
+		if w.truth.overriddenLast() || !loseLedger(w, aim{}) {
+			return
+		}
+		for _, m := range w.machines {
+			for _, k := range filter(m.kept, func(k *kept) bool { return k.ref.Of.Generation() == closed }) {
+				k.sealed = false
+			}
+		}
+		w.hearsay.unread, w.hearsay.mirrorsAfter = source, closed
+		w.lasting("the source's absence", func() { w.hearsay.unread, w.hearsay.mirrorsAfter = "", 0 })
+		mend()
+	})
+}
+
+// loseAnnounced loses the ledger between an override's word to the store and its opening. The majority that it gave up is back.
+func loseAnnounced(w *world, leader *process) {
+	w.watchLedger()
+	mend := w.hideMajority(leader)
+	w.hearsay.onceTold = func() {
+		if w.calm == 0 && loseLedger(w, aim{}) {
+			mend()
+		}
+	}
+}
+
 // returnLost has a hasty person override, and the newest generation return once that is decided.
 func returnLost(w *world, leader *process) {
 	loseNewest(w, leader, w.between(time.Second, 3*time.Second), func(mend func()) {

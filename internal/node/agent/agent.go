@@ -83,7 +83,8 @@ type agent struct {
 	seals     *seals
 	notes     *notes
 	ledger    *holder.Holder
-	deletions deletions
+	deletions deletions[fleet.DeletedCluster]
+	deleting  deletions[fleet.DeletionOrder]
 	served    *servedFile
 	keeper    *keeper.Keeper
 	sharer    *sharer
@@ -219,6 +220,9 @@ func (a *agent) openState() (*flock.Flock, error) {
 		err = a.deletions.load(filepath.Join(a.Machine.State(), "deletions.json"), a.machine)
 	}
 	if err == nil {
+		err = a.deleting.load(filepath.Join(a.Machine.State(), "deleting.json"), a.machine)
+	}
+	if err == nil {
 		a.keeper, err = a.openKeeper()
 	}
 	if err != nil {
@@ -270,6 +274,8 @@ func (a *agent) routes() http.Handler {
 	api.RaiseLedgerFloor.Handle(mux, a.ledger.Raise)
 	api.NoteDeletion.Handle(mux, a.deletions.note)
 	api.ListDeletions.Handle(mux, a.deletions.list)
+	api.NoteDeletionOrder.Handle(mux, a.deleting.note)
+	api.ListDeletionOrders.Handle(mux, a.deleting.list)
 	api.ReadPolicy.Handle(mux, a.policy.read)
 	api.TellRevoked.Handle(mux, a.hearRevoked)
 	api.ListRevoked.Handle(mux, func(context.Context, rpc.None) (pki.Revoked, error) { return a.Credentials.Revoked() })

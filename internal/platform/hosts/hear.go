@@ -107,7 +107,7 @@ func (d *Driver) Census(ctx context.Context) (c orchestrator.Census, _ error) {
 		}
 		c.Known[id] = true
 		if d.machine(id).version == 0 {
-			c.Machines, c.Forgot = append(c.Machines, m.listing(true)), true
+			c.Machines = append(c.Machines, m.listing(true))
 		}
 		for volume, port := range heard.listed.Volumes {
 			if d.volume(volume).version == 0 {

@@ -2,6 +2,7 @@ package hosts_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/known"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/pki"
@@ -148,4 +150,24 @@ func TestMachinesRememberThePortsThatNoGatewayDoes(t *testing.T) {
 	after, err := b.drivers[0].Endpoint(t.Context(), second)
 	require.NoError(t, err)
 	require.Equal(t, before, after)
+}
+
+func TestANewClusterTakesNoPortThatOnlyMachinesRemember(t *testing.T) {
+	b := newBed(t)
+	newer, older := rivals()
+	b.create(fleet.NewVolumeID(older, 1), "m2")
+	before, err := b.drivers[0].Endpoint(t.Context(), older)
+	require.NoError(t, err)
+
+	b.stop()
+	b.states = []string{t.TempDir(), t.TempDir()}
+	b.start(b.newLedger())
+	b.await(fleet.NewVolumeID(older, 1), scheduling.Available)
+	taken, err := b.drivers[0].Endpoint(t.Context(), newer)
+	require.NoError(t, err)
+	var result error
+	if taken == before {
+		result = errors.New("it has the other's port")
+	}
+	known.Bug{Name: "a-new-cluster-takes-a-forgotten-port", Symptom: "the other's port"}.Always(t, result)
 }

@@ -48,9 +48,7 @@ type Census struct {
 	// Known has every machine that is on record or was heard from, removed ones too. RowOf returns the row
 	// that puts a volume on record, as destroyed if it is Gone. Both are nil on a platform that has records of its own.
 	Known map[fleet.MachineID]bool
-	// Forgot is set if a machine was heard that the record lacks, so that it may lack others too.
-	Forgot bool
-	RowOf  func(scheduling.Volume) Row
+	RowOf func(scheduling.Volume) Row
 	// Absent has the volumes that their machines left out when they last said what they have. One may be new, or on a disk that is away.
 	Absent map[fleet.VolumeID]bool
 }

@@ -11,3 +11,9 @@ var NoteDeletion = rpc.New[fleet.DeletedCluster, rpc.None]("agent/note-deletion"
 
 // ListDeletions returns those, for a rebuild of the ledger.
 var ListDeletions = rpc.New[rpc.None, []fleet.DeletedCluster]("agent/deletions", pki.Operator)
+
+// NoteDeletionOrder is NoteDeletion for one that has only begun.
+var NoteDeletionOrder = rpc.New[fleet.DeletionOrder, rpc.None]("agent/note-deletion-order", pki.Operator)
+
+// ListDeletionOrders returns those.
+var ListDeletionOrders = rpc.New[rpc.None, []fleet.DeletionOrder]("agent/deletion-orders", pki.Operator)

@@ -36,3 +36,10 @@ func (f Findings) withDoubtedDeletions(left fleet.RecordCopy) []Stored {
 	}
 	return stored
 }
+
+// orderedDeleted reports whether machines remember an order to delete a cluster, which no rebuilt ledger has kept since.
+func (f Findings) orderedDeleted(left fleet.RecordCopy, uid fleet.ClusterUID) bool {
+	return slices.ContainsFunc(f.Ordered, func(o fleet.DeletionOrder) bool {
+		return o.UID == uid && !RebuiltBetween(o.Version, f.Served(left, uid))
+	})
+}

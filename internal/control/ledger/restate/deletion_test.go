@@ -54,3 +54,16 @@ func TestTheStoresWordOfADeletionOnlyBlocksAClusterThatHasVolumes(t *testing.T) 
 		require.NotNil(t, with(nameOnly, found).Unproved)
 	})
 }
+
+func TestMachinesRememberADeletionThatTheStoreDidNotTake(t *testing.T) {
+	order := fleet.DeletionOrder{DeletedCluster: fleet.DeletedCluster{Name: "shop", UID: uid}, Version: 90}
+	found := Findings{Volumes: whole(1, 3), Ordered: []fleet.DeletionOrder{order}}
+	blocked := with(running(1, 3), found)
+	require.Equal(t, fleet.Condemned, blocked.Unproved.Cause)
+	require.False(t, blocked.Deleting)
+	require.Equal(t, blocked.Unproved, lookAgain(blocked, found).Unproved)
+
+	require.Nil(t, lookAgain(running(1, 3), found).Unproved, "a rebuilt ledger has kept it")
+	found.Ordered[0].UID = "earlier"
+	require.Nil(t, with(running(1, 3), found).Unproved, "the order was for a namesake")
+}

@@ -39,24 +39,22 @@ func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
 		b.Why = fmt.Sprintf("a %s has entry %v, and no volume in reach does", holder, r.floor())
 	case r.mayBeLater(r.archived):
 		b.Why = fmt.Sprintf("the archive has entries of generation %d, and no volume in reach has that", r.archived)
-	case missing > 0 && r.storeUnread:
-		b.Why = "one of its volumes is missing, and the backup store can't be read"
-	// A seal shows that a recovery began. Its survivor may be the missing one, and its keepers' disks may have gone back.
-	case missing > 0 && !r.seenRunning(), missing > 0 && r.sealed && !r.neverSealed():
+	// An override or a deletion may have left every volume as it was.
+	case r.storeUnread:
+		b.Why = "an override or a deletion may have been forgotten"
+	// The missing one may have gone on alone, with mirrors whose keepers' disks have since gone back.
+	case missing > 0 && !r.neverSealed():
 		b.Why = fmt.Sprintf("one of its volumes is missing, and the others don't show that generation %d opened and was never closed", r.newest)
 	// Silent machines count as one volume and never as two, or a dead zone would block every cluster. An
 	// override that opened on two of them has said so in the store.
-	case r.unlisted && r.storeUnread:
-		b.Why = "a silent machine may have one of its volumes, and the backup store can't be read"
-	case r.unlisted && !r.seenRunning():
+	case r.unlisted && !r.neverSealed():
 		b.Why = fmt.Sprintf("a silent machine may have one of its volumes, and the others don't show that generation %d opened and was never closed", r.newest)
-	case r.unopened.generation != 0 && r.storeUnread:
-		b.Why = fmt.Sprintf("an override began generation %d, and the backup store, which would show whether that opened, can't be read", r.unopened.generation)
 	case r.unopened.generation != 0:
 		b.Why = fmt.Sprintf("an override began generation %d, and nothing shows that it opened", r.unopened.generation)
-	// Only an override, which the store shows, and a recovery from mirrors leave every volume as it was.
-	case r.forgetful && r.storeUnread:
-		b.Why, elsewhere = "a later generation may be on machines that are off, and the backup store can't be read", true
+	case r.mayHaveLapsed():
+		b.Why = fmt.Sprintf("the store was told that an override was opening generation %d, and nothing shows that it did. "+
+			"It may have lapsed instead, since copies that it gave up are in reach", r.opened)
+	// A recovery from mirrors leaves every volume as it was too.
 	case r.forgetful && r.mirrorsMayHaveSpoken():
 		b.Why, elsewhere = "the mirrors of a majority are sealed or gone, so a later generation may be on machines that are off", true
 	case r.condemned:
@@ -69,8 +67,14 @@ func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
 	}
 	if r.condemned && !r.contested {
 		b.Cause, b.Need = fleet.Condemned, 0
-		b.Why += fmt.Sprintf(". The backup store shows an order to delete it, given to the lost ledger or to another copy of this fleet. "+
+		b.Why += fmt.Sprintf(". The backup store or machines show an order to delete it, given to the lost ledger or to another copy of this fleet. "+
 			"`requorum delete %s --destroy-data` carries that out, and an override keeps the cluster", r.old.Spec.Name)
+	}
+	if r.storeUnread {
+		b.Why += ". The backup store can't be read, or takes no note of the rebuild. If it is lost for good, put an empty one in its place, and run `requorum store claim`"
+		if !r.contested {
+			b.Cause = fleet.StoreAway
+		}
 	}
 	if strangers := r.strangers(); len(strangers) > 0 {
 		b.Why += fmt.Sprintf(". Volumes %s are of another cluster of this name, which may be the later one: an override would not have its writes, and a deletion leaves them alone", strangers)
@@ -96,6 +100,9 @@ func (r reading) planID(unread, lost []fleet.VolumeID) string {
 	}
 	if r.condemned {
 		facts = fmt.Append(facts, " deleted")
+	}
+	if r.storeUnread {
+		facts = fmt.Append(facts, " without the store")
 	}
 	sum := sha256.Sum256(facts)
 	return fmt.Sprintf("u%x", sum[:6])
@@ -133,14 +140,14 @@ func (r reading) seenRunning() bool {
 	return r.lapsed == nil && r.knownOpened == r.newest && unsealed >= fleet.Majority(len(r.voters()))
 }
 
-// neverSealed is seenRunning, for a cluster with so many volumes missing that a whole later generation could be on them.
+// neverSealed is seenRunning, for a cluster with volumes missing that a later generation could be on.
 // A keeper's disk may have gone back to before a seal, so mirrors count only if no voter is missing and nothing is left to read.
 func (r reading) neverSealed() bool {
 	voters := len(r.voters())
 	unmirrored := r.countVoters(func(t fleet.Testimony) bool {
 		return t.SealedThrough < r.newest && len(r.noted[t.Identity.Volume].Waits) == 0
 	})
-	whole := len(r.unread) == 0 && r.countVoters(func(t fleet.Testimony) bool { return t.SealedThrough < r.newest }) == voters
+	whole := len(r.unread) == 0 && !r.unlisted && r.countVoters(func(t fleet.Testimony) bool { return t.SealedThrough < r.newest }) == voters
 	return r.seenRunning() && (voters-unmirrored < fleet.Majority(voters) || whole)
 }
 

@@ -38,14 +38,14 @@ func backedUp(g fleet.Generation, index fleet.Index) []Stored {
 func TestWhatIsMissingIsNotTakenForAbsent(t *testing.T) {
 	a, b := noted(holding(1, 1, 3), running(1, 3)), holding(2, 1, 3)
 	for why, found := range map[string]Findings{
-		"2 of its volumes are lost":        {Volumes: []Finding{a, b, holding(3, 1, 3), destroyed(4), destroyed(5)}},
-		"a backup of generation 2":         {Volumes: whole(1, 3), Stored: backedUp(2, 50)},
-		"a backup has entry":               {Volumes: whole(1, 3), Stored: backedUp(1, 101)},
-		"the backup store can't be read":   {Volumes: []Finding{a, b, unread(3)}, StoreUnread: true},
-		"generation 1 opened":              {Volumes: []Finding{holding(1, 1, 3), b, destroyed(3)}},
-		"never closed":                     {Volumes: []Finding{a, sealed(holding(2, 1, 3)), unread(3)}},
-		"no sound volume holds generation": {Stored: backedUp(4, 50)},
-		"silent machine may have one of its volumes, and the backup": {Volumes: []Finding{a, b, holding(3, 1, 3)}, Unlisted: true, StoreUnread: true},
+		"2 of its volumes are lost":                                  {Volumes: []Finding{a, b, holding(3, 1, 3), destroyed(4), destroyed(5)}},
+		"a backup of generation 2":                                   {Volumes: whole(1, 3), Stored: backedUp(2, 50)},
+		"a backup has entry":                                         {Volumes: whole(1, 3), Stored: backedUp(1, 101)},
+		"The backup store can't be read":                             {Volumes: []Finding{a, b, unread(3)}, StoreUnread: true},
+		"generation 1 opened":                                        {Volumes: []Finding{holding(1, 1, 3), b, destroyed(3)}},
+		"never closed":                                               {Volumes: []Finding{a, sealed(holding(2, 1, 3)), unread(3)}},
+		"no sound volume holds generation":                           {Stored: backedUp(4, 50)},
+		"may have been forgotten":                                    {Volumes: []Finding{a, b, holding(3, 1, 3)}, StoreUnread: true},
 		"silent machine may have one of its volumes, and the others": {Volumes: []Finding{a, sealed(holding(2, 1, 3)), sealed(holding(3, 1, 3))}, Unlisted: true},
 		"3 of its volumes are lost":                                  {Volumes: []Finding{destroyed(1), destroyed(2), destroyed(3)}},
 	} {
@@ -57,7 +57,6 @@ func TestWhatIsMissingIsNotTakenForAbsent(t *testing.T) {
 		})
 	}
 	requireState(t, with(nameOnly, Findings{Volumes: whole(1, 3), Stored: backedUp(1, 100)}), fleet.Open, 1, 1)
-	requireState(t, with(nameOnly, Findings{Volumes: whole(1, 3), StoreUnread: true}), fleet.Open, 1, 1)
 
 	// An override opened on machines that are silent, and only the store knows of it.
 	silent := Findings{Volumes: []Finding{a, b, holding(3, 1, 3)}, Unlisted: true}

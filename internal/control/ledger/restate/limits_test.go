@@ -10,39 +10,65 @@ import (
 	"requorum/internal/lab/known"
 )
 
-// The first rebuilt ledger may have decided its next generation on a volume that is out of reach.
+// The first rebuilt ledger may have decided its next generation on a volume that is out of reach. Only the store has its number.
 func TestARebuildThatHearsOfNoEarlierOneLeapsPastIt(t *testing.T) {
-	first := with(nameOnly, Findings{Volumes: whole(1, 3)}).NextGeneration()
-	require.Greater(t, with(nameOnly, Findings{Volumes: whole(1, 3), EarlierRebuilds: 1}).NextGeneration(), first)
-	var result error
-	if with(nameOnly, Findings{Volumes: whole(1, 3)}).NextGeneration() == first {
-		result = errors.New("the number is used again")
+	volumes := []Finding{holding(1, 1, 3), unread(2), unread(3)}
+	first := with(nameOnly, Findings{Volumes: volumes})
+	first.Override = &fleet.Override{Plan: first.Unproved.Plan}
+	for name, left := range map[string]fleet.Cluster{"from nothing": nameOnly, "from a record with an override": first} {
+		waiting := with(left, Findings{Volumes: volumes, StoreUnread: true})
+		require.Equal(t, fleet.StoreAway, waiting.Unproved.Cause, name)
+		require.Nil(t, waiting.Override, name)
+		for _, was := range []fleet.Cluster{left, waiting} {
+			second := with(was, Findings{Volumes: volumes, EarlierRebuilds: 1})
+			require.Greater(t, second.NextGeneration(), first.NextGeneration()+fleet.RebuildLeap, name)
+		}
 	}
-	known.Bug{Name: "two-rebuilds-share-a-number", Symptom: "used again"}.Always(t, result)
 }
 
 // The third voter went on alone with the first one's mirror. Its keepers then went back to before that, and the store never heard.
 func TestARebuildRevivesNoMajorityThatAnUnreadVoterReplaced(t *testing.T) {
 	a, mirror := mirrored(noted(holding(1, 1, 3), running(1, 3)))
-	rebuilt := func(sealed bool) fleet.Cluster {
-		mirror.Sealed = sealed
-		return with(nameOnly, Findings{Volumes: []Finding{a, holding(2, 1, 3), unread(3)}, Mirrors: []fleet.MirrorTestimony{mirror}})
+	for _, mirror.Sealed = range []bool{true, false} {
+		for _, third := range []Finding{unread(3), destroyed(3)} {
+			found := Findings{Volumes: []Finding{a, holding(2, 1, 3), third}, Mirrors: []fleet.MirrorTestimony{mirror}}
+			blocked := with(nameOnly, found)
+			require.NotNil(t, blocked.Unproved)
+			require.Equal(t, blocked, with(blocked, found), "a second look changes nothing")
+			found.Volumes[2] = holding(3, 1, 3)
+			require.Nil(t, with(blocked, found).Unproved)
+		}
 	}
-	require.NotNil(t, rebuilt(true).Unproved)
+}
+
+// A majority's mirrors were sealed, for a recovery from the archive on a machine that is now silent.
+func TestARebuildRevivesNoMajorityThatItsMirrorsReplaced(t *testing.T) {
+	a, first := mirrored(noted(holding(1, 1, 3), running(1, 3)))
+	b, second := mirrored(holding(2, 1, 3))
+	found := Findings{Volumes: []Finding{a, b, holding(3, 1, 3)}, Mirrors: []fleet.MirrorTestimony{first, second}}
+	require.Nil(t, with(nameOnly, found).Unproved)
+	found.Unlisted = true
+	require.NotNil(t, with(nameOnly, found).Unproved)
+}
+
+// The third voter went on alone after the first was sealed. That volume then went back too, with every keeper.
+func TestARebuildRevivesNoMajorityWhoseSealedVolumeWentBack(t *testing.T) {
+	rebuilt := func(first Finding) fleet.Cluster {
+		return restated(nameOnly, []Finding{noted(first, running(1, 3)), holding(2, 1, 3), unread(3)})
+	}
+	require.NotNil(t, rebuilt(sealed(holding(1, 1, 3))).Unproved)
 	var result error
-	if rebuilt(false).Unproved == nil {
+	if rebuilt(holding(1, 1, 3)).Unproved == nil {
 		result = errors.New("the majority goes on")
 	}
-	known.Bug{Name: "a-rebuild-revives-a-replaced-majority", Symptom: "goes on"}.Always(t, result)
+	known.Bug{Name: "a-rebuild-misses-a-seal-that-was-undone", Symptom: "goes on"}.Always(t, result)
 }
 
 // The deletion had sealed one volume, and waited for the others.
 func TestARebuildWithoutTheStoreUndoesNoWaitingDeletion(t *testing.T) {
 	volumes := []Finding{sealed(holding(1, 1, 3)), holding(2, 1, 3), holding(3, 1, 3)}
-	require.NotNil(t, with(nameOnly, Findings{Volumes: volumes, Stored: []Stored{{UID: uid, Deleting: true}}}).Unproved)
-	var result error
-	if with(nameOnly, Findings{Volumes: volumes, StoreUnread: true}).Unproved == nil {
-		result = errors.New("it serves again")
-	}
-	known.Bug{Name: "a-rebuild-without-the-store-forgets-a-deletion", Symptom: "serves again"}.Always(t, result)
+	waiting := with(nameOnly, Findings{Volumes: volumes, StoreUnread: true})
+	require.NotNil(t, waiting.Unproved, "it serves again")
+	require.Equal(t, fleet.Condemned, with(waiting, Findings{Volumes: volumes, Stored: []Stored{{UID: uid, Deleting: true}}}).Unproved.Cause)
+	require.Nil(t, with(waiting, Findings{Volumes: volumes}).Unproved, "no deletion was ordered")
 }

@@ -42,7 +42,6 @@ func TestAMirrorCanShowThatTheVolumesAreNotTheWholeStory(t *testing.T) {
 			}
 		})
 	}
-	requireState(t, with(nameOnly, Findings{Volumes: []Finding{a, b, unread(3)}, Mirrors: []fleet.MirrorTestimony{mirror}}), fleet.Open, 1, 1)
 	requireState(t, with(nameOnly, Findings{Volumes: []Finding{a, b, c}}), fleet.Open, 1, 1)
 	requireState(t, with(nameOnly, Findings{Volumes: []Finding{a, b, c}, Mirrors: []fleet.MirrorTestimony{sealedMirror}}), fleet.Closing, 1, 1)
 }
@@ -90,7 +89,7 @@ func TestACarriedMemberIsFoundInItsGeneration(t *testing.T) {
 func TestAMirrorThatHasMoreThanItsVolumeIsEvidenceAfterARebuild(t *testing.T) {
 	a, mirror := mirrored(noted(holding(1, 1, 3), running(1, 3)))
 	mirror.Disk.Log = mirror.Disk.Log.Append(mirror.Disk.Log.Last.Term)
-	c := with(nameOnly, Findings{Volumes: []Finding{a, holding(2, 1, 3), unread(3)}, Mirrors: []fleet.MirrorTestimony{mirror}})
+	c := with(nameOnly, Findings{Volumes: []Finding{a, holding(2, 1, 3), holding(3, 1, 3)}, Mirrors: []fleet.MirrorTestimony{mirror}})
 	requireState(t, c, fleet.Open, 1, 1)
 	require.Len(t, c.InForce(1), 1)
 }

@@ -19,11 +19,11 @@ type reading struct {
 	stored, storeUnread bool
 	storedHistory       fleet.Revision
 	archived            fleet.Generation
-	// condemned is set if the store shows an order to delete it.
+	// condemned is set if the store or machines show an order to delete it.
 	condemned bool
 	// unlisted is set if a silent machine may have a volume that nothing lists.
 	unlisted bool
-	// forgetful is set if the list of machines may have been lost, so that one which is off may be unknown.
+	// forgetful is set if the list of machines is the ledger's own. Nothing shows that it is old while the machines that it lacks are off.
 	forgetful bool
 	// contested is set until a person has chosen between it and a later cluster of its name.
 	contested bool
@@ -47,6 +47,8 @@ type reading struct {
 	lapsed *fleet.Cluster
 	// unopened is an override that may never have opened.
 	unopened unopened
+	// announced is set if only the store's copy of the record says that its last override opened.
+	announced bool
 }
 
 // read passes over a retired volume that is unread only while the newest generation is seen to run.
@@ -87,12 +89,12 @@ func readWithout(void []fleet.Generation, left fleet.RecordCopy, all Findings, d
 	order := all.succession(left)
 	uid := cmp.Or(order.current, all.meant(left))
 	r := reading{old: all.newestRecord(left, uid), storeUnread: all.StoreUnread, unlisted: all.someSilent(), own: map[fleet.VolumeID]fleet.Testimony{}}
-	// A running ledger has put the machines in reach on record again, so it can't tell whether its list was lost.
-	r.forgetful = all.Forgot || all.Known != nil && all.Version != 0
+	r.forgetful = all.Known != nil
 	if i := slices.IndexFunc(all.Stored, func(s Stored) bool { return s.UID == uid }); i >= 0 {
 		r.backup, r.stored = all.Stored[i].Newest, all.Stored[i].Newest != nil || all.Stored[i].Copy == nil
 		r.storedHistory, r.archived, r.condemned = all.Stored[i].History, all.Stored[i].Archived, all.Stored[i].Deleting
 	}
+	r.condemned = r.condemned || all.orderedDeleted(left, uid)
 	if !left.Record.KnowsUID() || left.Record.UID == uid {
 		r.sighted = left.Record.Sighted
 	}
@@ -119,12 +121,8 @@ func readWithout(void []fleet.Generation, left fleet.RecordCopy, all Findings, d
 	})
 	r.noted = map[fleet.VolumeID]fleet.MirrorNotes{}
 	r.mirrors = slices.DeleteFunc(slices.Clone(all.Mirrors), func(m fleet.MirrorTestimony) bool { return m.Of.UID != uid })
-	if announced {
+	if r.knownOpened, r.announced = knownOpened(r.old), announced; announced {
 		r.knownOpened = r.old.Origin.After
-	} else if (r.old.Unproved == nil || r.old.Held()) && !r.old.Guessed {
-		r.knownOpened = r.old.Opened
-	} else if n := len(r.old.Openings); n > 0 {
-		r.knownOpened = r.old.Openings[n-1].Generation
 	}
 	for _, f := range all.Volumes {
 		r.classify(f, all.holder(f))
@@ -151,11 +149,21 @@ func readWithout(void []fleet.Generation, left fleet.RecordCopy, all Findings, d
 	return r
 }
 
+// knownOpened is the last generation that a record knows to have opened. One that a rebuild made may only guess.
+func knownOpened(c fleet.Cluster) fleet.Generation {
+	if (c.Unproved == nil || c.Held()) && !c.Guessed {
+		return c.Opened
+	} else if n := len(c.Openings); n > 0 {
+		return c.Openings[n-1].Generation
+	}
+	return 0
+}
+
 // onlyAnnounced reports whether only the store says that an override opened. It is told first, so the override may
 // have lapsed instead, and the cluster have gone on from the voters that were given up.
 func (f Findings) onlyAnnounced(left fleet.RecordCopy, c fleet.Cluster) (givenUp []fleet.VolumeID, only bool) {
 	loss, overridden := c.Losses.Ending(c.Origin.After)
-	witnessed := left.Record.UID == c.UID && left.Record.Opened >= c.Opened || slices.ContainsFunc(f.Volumes, func(v Finding) bool {
+	witnessed := left.Record.UID == c.UID && knownOpened(left.Record) >= c.Opened || slices.ContainsFunc(f.Volumes, func(v Finding) bool {
 		return f.holder(v) == c.UID && openedOn(v) >= c.Opened
 	})
 	if !overridden || c.Origin.After == 0 || c.Origin.Kind() != fleet.NewHistory || c.Generation != c.Opened || witnessed {

@@ -29,10 +29,10 @@ type Findings struct {
 	Unlisted bool
 	// Known has the machines that such a platform still knows of. It is nil on any other.
 	Known map[fleet.MachineID]bool
-	// Forgot is set if its record lacked some of them.
-	Forgot bool
 	// Deleted are the clusters of this name that the ledger knows to have been deleted.
 	Deleted []fleet.ClusterUID
+	// Ordered are the deletions that began while the store took nothing, as machines remember them.
+	Ordered []fleet.DeletionOrder
 	// Inferred has those whose deletion a survey only inferred, each with what Served then said.
 	Inferred map[fleet.ClusterUID]int64
 	// Version is one that the running ledger has given out.
@@ -101,7 +101,8 @@ func (r reading) restate(found Findings) (fleet.Cluster, bool) {
 	}
 	doubt := r.doubt(found.showsOverrides(r.old.UID))
 	same := doubt != nil && r.old.Unproved != nil && doubt.Plan == r.old.Unproved.Plan
-	if doubt != nil && r.old.Unproved != nil && r.old.Override != nil && (same || r.onlyLostSince(*r.old.Unproved)) {
+	numbered := found.EarlierRebuilds.Above() <= r.old.Serial // or else the ledger that had the override may have used its number
+	if doubt != nil && r.old.Unproved != nil && r.old.Override != nil && numbered && (same || r.onlyLostSince(*r.old.Unproved)) {
 		r.old.Sighted = r.toRemember()
 		return r.old, true // the person accepted this very doubt, and the planner is carrying that out
 	}
@@ -141,6 +142,9 @@ func (r reading) record(doubt *fleet.Block, earlier fleet.Rebuilds) fleet.Cluste
 	if doubt != nil { // which stops every generation, until it is lifted
 		c.Sighted = r.toRemember()
 		c.UID, c.FenceThrough = cmp.Or(c.UID, fleet.UnknownUID(c.Spec.Name)), 0
+	}
+	if doubt != nil && r.announced { // or the next survey would take this record for a witness
+		c.Openings = slices.DeleteFunc(slices.Clone(c.Openings), func(o fleet.OpenedAt) bool { return o.Generation == r.old.Opened })
 	}
 
 	serial := earlier.Above()

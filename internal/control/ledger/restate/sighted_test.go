@@ -17,15 +17,15 @@ func TestWhatASurveySawIsNotForgotten(t *testing.T) {
 	ahead.Disk.Commit.Index++
 	_, later := mirrored(holding(3, 2, 1))
 	later.Disk.Log = later.Disk.Log.Append(fleet.Generation(2).FirstTerm() + 1)
-	harmless := []fleet.MirrorTestimony{mirror}
+	plain := noted(holding(1, 1, 3), running(1, 3))
 	for name, surveys := range map[string][2]Findings{
 		"a mirror's seal": {
 			{Volumes: []Finding{a, b, unread(3)}, Mirrors: []fleet.MirrorTestimony{sealedMirror}},
-			{Volumes: []Finding{a, b, unread(3)}, Mirrors: harmless},
+			{Volumes: []Finding{plain, b, unread(3)}},
 		},
 		"a volume's seal": {
-			{Volumes: []Finding{a, sealed(holding(2, 1, 3)), unread(3)}, Mirrors: harmless},
-			{Volumes: []Finding{a, b, unread(3)}, Mirrors: harmless},
+			{Volumes: []Finding{plain, sealed(holding(2, 1, 3)), unread(3)}},
+			{Volumes: []Finding{plain, b, unread(3)}},
 		},
 		"a later generation": {{Volumes: []Finding{a, b, c}, Mirrors: []fleet.MirrorTestimony{later}}, {Volumes: []Finding{a, b, c}}},
 		"a later commit":     {{Volumes: []Finding{a, b, c}, Mirrors: []fleet.MirrorTestimony{ahead}}, {Volumes: []Finding{a, b, c}}},

@@ -55,10 +55,10 @@ func TestAKeeperThatNothingListsIsASilentMachine(t *testing.T) {
 	requireState(t, with(c, found), fleet.Open, 1, 1)
 }
 
-// A whole later generation may be on machines that are off, and that only the lost ledger knew.
+// A whole later generation may be on machines that are off, and that only the lost ledger knew. An old list of machines passes for whole.
 func TestMachinesThatNothingNamesMayHaveALaterGeneration(t *testing.T) {
 	running := func() Findings {
-		found := Findings{Known: map[fleet.MachineID]bool{"far": true}, Forgot: true}
+		found := Findings{Known: map[fleet.MachineID]bool{"far": true}}
 		for i, f := range whole(1, 3) {
 			if f = noted(f, running(1, 3)); i > 0 {
 				id := fleet.MirrorID(fmt.Sprint("mirror", i))
@@ -82,8 +82,7 @@ func TestMachinesThatNothingNamesMayHaveALaterGeneration(t *testing.T) {
 				v.Testimony.SealedThrough = 1
 			}
 		}, true},
-		"one mirror is gone":            {func(f *Findings) { f.Mirrors = f.Mirrors[:1] }, false},
-		"the list of machines was kept": {func(f *Findings) { f.Forgot, f.StoreUnread, f.Mirrors = false, true, nil }, false},
+		"one mirror is gone": {func(f *Findings) { f.Mirrors = f.Mirrors[:1] }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			found := running()
@@ -95,8 +94,8 @@ func TestMachinesThatNothingNamesMayHaveALaterGeneration(t *testing.T) {
 	found := running()
 	found.StoreUnread = true
 	waiting := with(nameOnly, found)
-	require.Equal(t, fleet.OutOfReach, waiting.Unproved.Cause)
-	found.Forgot, found.Version = false, 60
+	require.Equal(t, fleet.StoreAway, waiting.Unproved.Cause)
+	found.Version = 60
 	require.NotNil(t, with(nameOnly, found).Unproved, "its volumes returned after the rebuild")
 	require.NotNil(t, with(waiting, found).Unproved, "the machines in reach are on record again")
 	requireState(t, with(waiting, running()), fleet.Open, 1, 1)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,8 +32,8 @@ func (s Surveyor) StoredNames(ctx context.Context) (names []fleet.ClusterName, r
 	return names, err == nil
 }
 
-// readStore adds what the store has to the findings that have StoreUnread. It stops at the first failure:
-// a store that is down would take a time-out for each.
+// readStore adds what the store has to the findings that have StoreUnread. It stops after a round of failures, since
+// a store that is down would take a time-out for each. One name that can't be read must not block the others.
 func (s Surveyor) readStore(ctx context.Context, all map[fleet.ClusterName]Findings) {
 	var unread []Findings
 	for _, found := range all {
@@ -41,10 +42,14 @@ func (s Surveyor) readStore(ctx context.Context, all map[fleet.ClusterName]Findi
 		}
 	}
 	var mu sync.Mutex
-	reads, ctx := errgroup.WithContext(ctx)
+	var reads errgroup.Group
+	var failures atomic.Int64
 	reads.SetLimit(listingsAtOnce)
 	for _, found := range unread {
 		reads.Go(func() error {
+			if failures.Load() >= listingsAtOnce {
+				return nil
+			}
 			ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 			defer cancel()
 			holdings, err := s.Backups.Holdings(ctx, found.Name)
@@ -54,6 +59,9 @@ func (s Surveyor) readStore(ctx context.Context, all map[fleet.ClusterName]Findi
 				err = errors.Join(err, failed)
 				found.Stored = append(found.Stored, Stored{UID: h.UID, Copy: h.Copy, Newest: h.Newest, History: h.History, Archived: archived, Deleting: h.Deleting})
 				found.LeaseBounds[h.UID] = h.LeaseBound
+			}
+			if err != nil {
+				failures.Add(1)
 			}
 			mu.Lock()
 			defer mu.Unlock()

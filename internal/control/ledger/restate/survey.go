@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -108,7 +109,7 @@ func (s Surveyor) Survey(ctx context.Context, names []fleet.ClusterName, earlier
 	out := Survey{Clusters: map[fleet.ClusterName]Findings{}, attached: map[fleet.MachineID]int{}}
 	for _, name := range names {
 		was, known := earlier.Clusters[name]
-		out.Clusters[name] = Findings{Name: name, Fleet: s.Fleet, Stored: was.Stored, LeaseBounds: was.LeaseBounds, StoreUnread: !known || was.StoreUnread}
+		out.Clusters[name] = Findings{Name: name, Fleet: s.Fleet, Stored: was.Stored, Ordered: was.Ordered, LeaseBounds: was.LeaseBounds, StoreUnread: !known || was.StoreUnread}
 	}
 	s.readStore(ctx, out.Clusters)
 	census, err := orchestrator.TakeCensus(ctx, s.Scheduler)
@@ -117,7 +118,7 @@ func (s Surveyor) Survey(ctx context.Context, names []fleet.ClusterName, earlier
 	}
 	out.census = census
 	for name, found := range out.Clusters {
-		found.Unlisted, found.Known, found.Forgot = census.Unlisted > 0, census.Known, census.Forgot
+		found.Unlisted, found.Known = census.Unlisted > 0, census.Known
 		out.Clusters[name] = found
 	}
 	volumes := census.Volumes
@@ -130,7 +131,17 @@ func (s Surveyor) Survey(ctx context.Context, names []fleet.ClusterName, earlier
 			on[v.Machine], findings = append(on[v.Machine], len(findings)), append(findings, Finding{Where: v, Absent: census.Absent[v.ID]})
 		}
 	}
+	var orders []fleet.DeletionOrder
+	var asking sync.WaitGroup
+	asking.Go(func() { orders = corroborated(askAll(ctx, s.Agents, census.Machines, api.ListDeletionOrders)) })
 	s.readKeepers(ctx, out)
+	asking.Wait()
+	for _, order := range orders {
+		if found, wanted := out.Clusters[order.Name]; wanted && !slices.Contains(found.Ordered, order) {
+			found.Ordered = append(slices.Clip(found.Ordered), order)
+			out.Clusters[order.Name] = found
+		}
+	}
 	var reads errgroup.Group
 	reads.SetLimit(machinesAtOnce)
 	for _, machine := range out.machines {

@@ -55,6 +55,21 @@ func (r reading) showsOpened(g fleet.Generation, history fleet.Revision, records
 	})
 }
 
+// mayHaveLapsed reports whether only the store's word speaks for the override that began the generation, and it had
+// something to give way to. It can't be let lapse either: a volume whose disk is full opens with no note of that.
+func (r reading) mayHaveLapsed() bool {
+	served := r.archived >= r.opened || r.backup != nil && r.backup.Applied.Term.Generation() >= r.opened
+	if !r.announced || r.opened != r.old.Opened || served {
+		return false
+	}
+	for _, t := range r.own {
+		if t.Disk != nil && t.Identity.Generation() < r.opened {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.mirrors, func(m fleet.MirrorTestimony) bool { return m.Disk != nil && m.Of.Generation() < r.opened })
+}
+
 // withdraw makes the reading begin from before the overrides of some generations. It returns the running ledger's
 // record with their lapse, for setLapseAside.
 func (r *reading) withdraw(void []fleet.Generation, left fleet.Cluster, all *Findings) fleet.Cluster {

@@ -1,0 +1,34 @@
+package kubernetes
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/adoption"
+	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
+)
+
+// The stand-in for the operators has forgotten the source, as a rebuilt ledger has.
+func TestAnAdoptedObjectWithManyLabelsIsMadeAgainAfterARebuild(t *testing.T) {
+	madeAgain := func(count int) error {
+		labels, spec := fleet.Labels{}, map[string]any{}
+		for i := range count {
+			labels[fmt.Sprint("l", i)], spec[fmt.Sprint("l", i)] = "v", "v"
+		}
+		a := startAdopting(t, "Retain", goalCutover, "uid-shop")
+		a.change(func(r *adoption.Record) { r.Stage = adoption.Adopted })
+		a.respec(func(s *ClusterSpec) { s.Labels = labels })
+		a.delete()
+		a.add(resourceOf("shop", map[string]any{"labels": spec, "adopt": map[string]any{"from": []any{"http://192.0.2.1:2379"}, "goal": goalCutover}}))
+		if a.work(); a.object().stage() != adoption.Adopted {
+			return errors.New("it asks for a new adoption")
+		}
+		return nil
+	}
+	require.NoError(t, madeAgain(13))
+	known.Bug{Name: "an-adopted-object-has-no-room-for-its-source", Symptom: "a new adoption"}.Always(t, madeAgain(14))
+}

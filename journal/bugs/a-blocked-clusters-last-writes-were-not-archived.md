@@ -10,7 +10,7 @@
 
 **Not chosen.** Letting an agent archive with no leader would not cover a stopped member, a mirror, or the time after an override.
 
-**Not covered.** Nothing is added for an unproved or disputed cluster, or to a store that may have another history. Entries past the guarantee, and those of a mirror with no database left, are for `salvage`. Machines of an earlier release refuse the request.
+**Not covered.** Nothing is added to a store that may have another history. Entries past the guarantee are for `salvage`. Unproved and disputed clusters, and lone mirrors, [came later](a-plan-with-no-guarantee-archived-nothing.md). Machines of an earlier release refuse the request.
 
 **Cost.** One listing of the archive for each plan, and one for each override or new owner within its 23 hours.
 

@@ -8,20 +8,26 @@ import (
 	"sync"
 	"time"
 
+	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
 )
 
 // A blocked cluster has no leader to archive its last entries, and after an override no leader's log has them.
-// Its plan names one that is known to be committed, so any copy with that entry gives the store the rest (rule 14).
+// Its plan, or else a look at its copies, names one that is known to be committed, so any copy with that entry gives the store the rest (rule 14).
+
+// tailLookedFor is the longest between two looks at a cluster whose plan does not say how far its copies reach.
+const tailLookedFor = 5 * time.Minute
 
 var errTailUnread = errors.New("no copy in reach has given them")
 
-// tailOf is one reason to look at a cluster's archive: the plan of its block, or else its last override.
+// tailOf is one reason to look at a cluster's archive: the plan of its block or its dispute, or else its last override.
 type tailOf struct {
 	uid      fleet.ClusterUID
 	plan     string
 	override fleet.Generation
+	// looks is set if only a look can tell how far its copies reach, which may change while the plan does not.
+	looks bool
 }
 
 type tailWork struct {
@@ -46,20 +52,26 @@ func (t *tails) begin(wanted map[tailOf]fleet.Cluster, now time.Time) (due []tai
 	for of := range wanted {
 		if t.all[of] == nil {
 			t.all[of] = &tailWork{since: now}
+			if of.looks { // most records are unproved only for a moment
+				t.all[of].next = now.Add(mendAgainAfter)
+			}
 		}
-		if w := t.all[of]; !w.running && !w.stored && !now.Before(w.next) {
+		if w := t.all[of]; !w.running && (!w.stored || of.looks) && !now.Before(w.next) {
 			w.running, due = true, append(due, of)
 		}
 	}
 	return due
 }
 
-// end spaces the tries by a quarter of the time that they have failed for.
+// end spaces the tries by a quarter of the time that they have failed for, and the looks by all the time that has passed.
 func (t *tails) end(of tailOf, stored bool, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	w := t.all[of]
 	w.running, w.stored, w.next = false, stored, now.Add(min(max(mendAgainAfter, now.Sub(w.since)/4), gapsListedFor))
+	if stored {
+		w.next = now.Add(min(now.Sub(w.since), tailLookedFor))
+	}
 }
 
 // late returns for how long each blocked cluster's last entries have been kept from the store, if that is long.
@@ -80,29 +92,51 @@ func hasTail(b *fleet.Block) bool {
 	return b != nil && b.Source != "" && b.Guaranteed.Index != 0 && !b.Superseded && !b.Disputed && b.Cause != fleet.Behind
 }
 
+// storeIsOwn is false for a block that says that the store has another history, or that the cluster was deleted.
+func storeIsOwn(b *fleet.Block) bool {
+	return b.Cause != fleet.Behind && b.Cause != fleet.Condemned
+}
+
+// wantedTail says why the store may lack a cluster's last entries.
+func wantedTail(c fleet.Cluster, now time.Time) (of tailOf, wanted bool) {
+	of.uid = c.UID
+	opened, overridden := c.LastOverride()
+	switch {
+	case c.Deleting || c.Inherited || c.Opened == 0:
+		return of, false
+	// The next generation need not go on from one that is only guessed to have opened.
+	case c.Unproved != nil && (!storeIsOwn(c.Unproved) || c.Unproved.Cause == fleet.Foreign || c.Guessed):
+		return of, false
+	case c.Blocked != nil:
+		of.plan, of.looks = c.Blocked.Plan, c.Unproved != nil || !hasTail(c.Blocked)
+	case c.Dispute != "":
+		of.plan, of.looks = c.Dispute, true
+	case overridden && c.Unproved == nil && now.Sub(opened.At) < undoFor:
+		of.override = opened.Generation
+	default:
+		return of, false
+	}
+	return of, true
+}
+
 func (o *Operator) archiveTails(ctx context.Context, turns chan struct{}) {
 	wanted := map[tailOf]fleet.Cluster{}
 	for r := range o.store.Each {
-		if r.Blocked == nil && len(r.Losses) == 0 || o.Backups.URL == "" || r.Deleting || r.Unproved != nil || o.peers.owner(r.Spec.Name) != o.id {
+		if r.Blocked == nil && r.Dispute == "" && len(r.Losses) == 0 || o.Backups.URL == "" || o.peers.owner(r.Spec.Name) != o.id {
 			continue
 		}
-		of := tailOf{uid: r.UID}
-		if opened, found := r.LastOverride(); hasTail(r.Blocked) {
-			of.plan = r.Blocked.Plan
-		} else if found && time.Since(opened.At) < undoFor {
-			of.override = opened.Generation
-		} else {
-			continue
-		}
-		if !o.hints.survey(r.Cluster).ArchiveOff {
-			wanted[of] = r.Cluster
+		// An unproved or disputed cluster may have a leader, which is then archived.
+		if of, is := wantedTail(r.Cluster, time.Now()); is {
+			if s := o.hints.survey(r.Cluster); !s.ArchiveOff && (!of.looks || s.Serving == 0) {
+				wanted[of] = r.Cluster
+			}
 		}
 	}
 	for _, of := range o.mendings.tails.begin(wanted, time.Now()) {
 		go func() {
 			turns <- struct{}{}
 			defer func() { <-turns }()
-			err := o.archiveTailsOf(ctx, wanted[of])
+			err := o.archiveTailsOf(ctx, wanted[of], of)
 			if err != nil && ctx.Err() == nil {
 				slog.Warn("the last entries before a block may not be in the store", "cluster", wanted[of].Spec.Name, "error", err)
 			}
@@ -111,22 +145,39 @@ func (o *Operator) archiveTails(ctx context.Context, turns chan struct{}) {
 	}
 }
 
-func (o *Operator) archiveTailsOf(ctx context.Context, c fleet.Cluster) error {
-	if hasTail(c.Blocked) {
-		return o.archiveTail(ctx, c, *c.Blocked, time.Now())
+func (o *Operator) archiveTailsOf(ctx context.Context, c fleet.Cluster, of tailOf) error {
+	if of.looks {
+		look, err := o.assessHere(ctx, c.Spec.Name)
+		if now, _ := wantedTail(look.Record, time.Now()); err != nil || now != of {
+			return err
+		}
+		return o.archiveTail(ctx, look.Record, look.Committed, time.Now())
+	} else if of.plan != "" {
+		return o.archiveTail(ctx, c, guaranteeOf(*c.Blocked), time.Now())
 	}
 	certificates, err := o.store.Certificates(ctx, c.Spec.Name)
 	for _, cert := range certificates {
-		if cert.Case.UID == c.UID && cert.Override != nil && hasTail(&cert.Override.Block) && time.Since(cert.At) < undoFor {
-			err = errors.Join(err, o.archiveTail(ctx, c, cert.Override.Block, cert.At))
+		switch {
+		case cert.Case.UID != c.UID || cert.Override == nil || time.Since(cert.At) >= undoFor:
+		case hasTail(&cert.Override.Block):
+			err = errors.Join(err, o.archiveTail(ctx, c, guaranteeOf(cert.Override.Block), cert.At))
+		case !cert.Override.Restore && storeIsOwn(&cert.Override.Block): // a restore stores a snapshot of what it gives up
+			err = errors.Join(err, o.archiveTail(ctx, c, evidence.Committed(cert.Case), cert.At))
 		}
 	}
 	return err
 }
 
-// archiveTail takes the archive up to what a plan guarantees, which had been committed by a time.
-func (o *Operator) archiveTail(ctx context.Context, c fleet.Cluster, b fleet.Block, by time.Time) error {
-	ways, err := o.backups.Tails(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, b.Guaranteed, fleet.Moment{Revision: b.GuaranteedRevision, Time: by})
+func guaranteeOf(b fleet.Block) fleet.Floor {
+	return fleet.Floor{Commit: b.Guaranteed, Revision: b.GuaranteedRevision}
+}
+
+// archiveTail takes the archive up to an entry that had been committed by a time.
+func (o *Operator) archiveTail(ctx context.Context, c fleet.Cluster, last fleet.Floor, by time.Time) error {
+	if last.Commit.Index == 0 {
+		return nil
+	}
+	ways, err := o.backups.Tails(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, last.Commit, fleet.Moment{Revision: last.Revision, Time: by})
 	if err != nil || len(ways) == 0 {
 		return err
 	}

@@ -89,6 +89,8 @@ type Assessment struct {
 	Backup             *fleet.Backup  `json:"backup,omitempty"`
 	GuaranteedIndex    fleet.Index    `json:"guaranteedIndex"`
 	GuaranteedRevision fleet.Revision `json:"guaranteedRevision"`
+	// Committed is how far a copy in reach can take the archive, if the cluster is blocked or disputed.
+	Committed fleet.Floor `json:"-"`
 	// LeaseWait is the most that is left of the wait after an override, in which the tenant gets no lease.
 	LeaseWait time.Duration `json:"leaseWait,omitzero"`
 	// Fence goes with Block: it is what would keep the missing members from answering after an override.

@@ -69,6 +69,9 @@ func Assess(o Observation, memory Memory) message.Assessment {
 		a.Block, a.ArchivedRevision = new(*a.Block), o.Archived.Revision
 		a.Block.LostRevisions = max(a.Block.LostRevisions, evidence.LostOfArchive(p.evidence(), o.Backup, *o.Archived, o.Cluster.Unproved == nil))
 	}
+	if a.Block != nil || o.Cluster.Dispute != "" {
+		a.Committed = p.committed()
+	}
 	if a.Block != nil {
 		a.GuaranteedIndex, a.GuaranteedRevision = a.Block.Guaranteed.Index, a.Block.GuaranteedRevision
 		a.Unread = p.unread()

@@ -90,7 +90,8 @@ func backupOrder(c fleet.Cluster, seen func(fleet.Member) (serves, leads bool)) 
 func (o *Operator) servingOrder(c fleet.Cluster) []fleet.Member {
 	return backupOrder(c, func(m fleet.Member) (serves, leads bool) {
 		seen := o.hints.sighting(m.Machine, m.Volume)
-		return seen.Known && seen.Serving && !seen.Barred, seen.Leads
+		// A machine's report may come before its address, as just after a rebuild of the ledger.
+		return seen.Known && seen.Serving && !seen.Barred && o.hints.machine(m.Machine).Agent != "", seen.Leads
 	})
 }
 

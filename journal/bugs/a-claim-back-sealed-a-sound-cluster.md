@@ -8,7 +8,7 @@
 
 **Fix.** If the leader is too new to compare, every other member is asked to. The cluster is blocked unless one of them has then noted in the store that the history is the same.
 
-**What remains.** A sound cluster is still blocked if no member that answers reaches back to the entry, and nothing asks again once it is sealed. An override then keeps all its writes. A restore gives up the later ones and does not store them, so only `salvage` has those.
+**What remained** is [narrowed since](a-claim-back-doubted-its-own-entry.md). A sound cluster is still blocked if no member that answers reaches back to the entry, and nothing asks again once it is sealed. An override then keeps all its writes. A restore gives up the later ones and does not store them, so only `salvage` has those.
 
 **Cost.** A cluster that must be blocked serves for up to 15 s more. Followers archive beside their leader for 30 s.
 

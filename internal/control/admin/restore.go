@@ -173,7 +173,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		return made, err
 	}
 	reached := made.Revision
-	if look.Block == nil { // the store has no era of a generation until that has a snapshot
+	if look.Block == nil || look.Record.BehindStore() { // the store has no era of a generation until that has a snapshot, nor of another history
 		reached = max(reached, look.GuaranteedRevision)
 	}
 	for _, era := range stored.Eras {

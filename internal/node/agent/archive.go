@@ -50,6 +50,9 @@ type archive struct {
 	// reading is set while the store is being read, and unread is why the last reading failed.
 	reading chan storeNews
 	unread  error
+	// claim is the store's last, and uncompared is set until the log has been compared with the store since that.
+	claim      string
+	uncompared bool
 
 	// skips is set from when the archive is to go on past entries that it lacks, until it has.
 	skips bool
@@ -158,6 +161,9 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		return err
 	}
 	cluster, dir := backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}, volume.DataDir(p.Volume)
+	if claim := a.grant.Grant(ctx).Claim; claim > r.claim { // another installation may have stored other entries
+		r.claim, r.uncompared, r.resumed, r.reading = claim, true, false, nil
+	}
 	r.heed(floor.Commit, 0)
 	if all && r.gap.Load() { // it may just have been closed
 		r.resumed, r.reading = false, nil
@@ -168,7 +174,7 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 			r.findEnd(a.life, store, cluster, dir)
 			r.heed(floor.Commit, resumePatience)
 		}
-		if !r.resumed && (r.refused() || !a.guessEnd(p, dir, floor.Commit.Index)) {
+		if !r.resumed && (r.refused() || r.uncompared || !a.guessEnd(p, dir, floor.Commit.Index)) {
 			r.heed(floor.Commit, archiveTimeout)
 			if !r.resumed {
 				return cmp.Or(r.unread, errUnlisted)

@@ -122,7 +122,7 @@ func (r *archive) resume(c backup.Cluster, stored storeEnd, dir string, committe
 	}
 	chain := backup.NewChain(base, segments)
 	r.root, r.checked = backup.Chain{Base: base, Segments: slices.Clone(chain.Segments[:min(1, len(chain.Segments))])}, time.Now()
-	r.listed, r.recent = r.checked, fleet.Position{}
+	r.listed, r.recent, r.uncompared = r.checked, fleet.Position{}, false
 	r.resumed, r.end, r.revision, r.skips = true, start.Last, start.Revision, !log.Has(start.Last)
 	r.gap.Store(chain.End().Compare(r.end) < 0) // a snapshot that is later than the start is joined once the archive gets that far
 	if r.skips {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -33,6 +34,7 @@ type operator struct {
 	hints        map[fleet.MachineID]reporting.Hints
 	reports      map[fleet.MachineID]int
 	renewals     int
+	store        message.StoreGrant
 }
 
 func (w *world) newOperator() *operator {
@@ -43,6 +45,9 @@ func (w *world) newOperator() *operator {
 	o.reports = map[fleet.MachineID]int{}
 	mux := http.NewServeMux()
 	api.RenewLease.Handle(mux, o.renew)
+	api.AskStoreGrant.Handle(mux, func(context.Context, rpc.None) (message.StoreGrant, error) {
+		return get(o, func() message.StoreGrant { return o.store }), nil
+	})
 	api.JudgeMirrors.Handle(mux, func(_ context.Context, refs []mirror.Ref) ([]mirror.Standing, error) {
 		return slices.Repeat([]mirror.Standing{{Live: true}}, len(refs)), nil
 	})

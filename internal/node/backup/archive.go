@@ -51,6 +51,8 @@ type Contents struct {
 	Marks   []Mark
 	// Crossing is set only in a bridge.
 	Crossing *Crossing
+	// StoredBy is set by the store, to the writer's mark.
+	StoredBy string
 }
 
 // Mark says that an entry had been committed by a time.
@@ -186,6 +188,7 @@ func (s *Store) PutSegment(ctx context.Context, c Cluster, g *Segment, contents 
 		}
 	}
 	var packed, whole bytes.Buffer
+	contents.StoredBy = s.writersMark(ctx)
 	packed.Grow(contents.roughSize())
 	if err := pack(&packed, contents); err != nil {
 		return err

@@ -22,6 +22,8 @@ type record struct {
 	History fleet.Revision `json:"history,omitzero"`
 	// Bridge is set for a database whose generation had yet to open.
 	Bridge bool `json:"bridge,omitzero"`
+	// StoredBy is the writer's mark.
+	StoredBy string `json:"storedBy,omitzero"`
 }
 
 // doubt is a dispute in the generations (after, through]. Its key says all of it, so that a listing needs no read.

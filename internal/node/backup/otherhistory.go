@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/url"
 	"slices"
@@ -12,6 +13,7 @@ import (
 // A member's log shows whether the store's last entry is of its own history, but only if it reaches back that far. For
 // one that does not, such as a new member's, the store keeps two reasons for doubt: that another member has found the
 // entry to differ, and that none has found it the same since this installation took the store from another.
+// The second does not hold for an entry that this installation stored itself.
 
 // End returns the last entry in a cluster's newest snapshot or its archive, or zero.
 func (s *Store) End(ctx context.Context, c Cluster) (fleet.Position, error) {
@@ -52,7 +54,7 @@ func (s *Store) MayEndOtherHistory(ctx context.Context, c Cluster, end fleet.Pos
 	if err == nil && !doubted {
 		var missing string
 		missing, err = s.missingAgreement(ctx, c)
-		doubted = missing != ""
+		doubted = missing != "" && !s.storedHere(ctx, c, end)
 	}
 	if err != nil || !doubted {
 		return false, err
@@ -61,6 +63,36 @@ func (s *Store) MayEndOtherHistory(ctx context.Context, c Cluster, end fleet.Pos
 	return !slices.ContainsFunc(a.Records, func(held fleet.RecordCopy) bool {
 		return held.Record.Opened > end.Term.Generation() && BeginsHistory(held.Record)
 	}), nil
+}
+
+// writersMark names the installation in what it stores. It is empty only for one that writes as none.
+func (s *Store) writersMark(ctx context.Context) string {
+	if s.writer == nil {
+		return ""
+	}
+	return ownerPrefix + s.writer.installation(ctx)
+}
+
+// storedHere reports whether all that ends at the store's last entry has this installation's mark. What can't be read has none.
+func (s *Store) storedHere(ctx context.Context, c Cluster, end fleet.Position) bool {
+	base, segments, err := s.Latest(ctx, c)
+	if err != nil || end.Index == 0 || EndOf(base, segments) != end {
+		return false
+	}
+	own := s.writersMark(ctx)
+	if base.Applied == end {
+		var stored record
+		if text, err := s.readAll(ctx, base.Key+recordSuffix); err != nil || json.Unmarshal(text, &stored) != nil || stored.StoredBy != own {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(segments, func(g Segment) bool {
+		if g.Last != end {
+			return false
+		}
+		contents, err := s.ReadSegment(ctx, c, g)
+		return err != nil || contents.StoredBy != own
+	})
 }
 
 // AwaitsAgreement reports whether the store was taken over, and no member has since found it to have the cluster's own history.

@@ -43,3 +43,23 @@ func TestWhatAFormerOwnerStoredIsInDoubt(t *testing.T) {
 	require.NoError(t, copied.NoteSameHistory(ctx, Cluster{"shop", "u"}))
 	require.False(t, doubts(t, copied, theirs.Last))
 }
+
+func TestWhatAnInstallationStoredItselfIsNotInDoubtAfterAClaimBack(t *testing.T) {
+	dir, ctx := t.TempDir(), t.Context()
+	original, copied := open(t, dir), open(t, dir)
+	original.WriteAs("fleet", "")
+	copied.WriteAs("fleet", "copy")
+	require.NoError(t, original.Own(ctx))
+	own := archive(t, original, "u", at(0, 0), at(1, 9), 5)
+	require.NoError(t, copied.Claim(ctx, "a slip"))
+	require.NoError(t, original.Claim(ctx, "it is wanted back"))
+	require.False(t, doubts(t, original, own.Last))
+
+	archive(t, open(t, dir), "u", at(1, 9), at(1, 10), 6)
+	require.True(t, doubts(t, original, at(1, 10)), "an earlier release leaves no mark")
+	archive(t, original, "u", at(1, 9), at(1, 12), 7)
+	require.NoError(t, copied.Claim(ctx, "another slip"))
+	archive(t, copied, "u", at(1, 9), at(1, 12), 7)
+	require.NoError(t, original.Claim(ctx, "it is wanted back"))
+	require.True(t, doubts(t, original, at(1, 12)), "the copy has stored that entry too")
+}

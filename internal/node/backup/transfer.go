@@ -103,7 +103,7 @@ func (s *Store) put(ctx context.Context, c Cluster, b record, snapshot io.Reader
 	if err := s.upload(ctx, b.Key, io.TeeReader(snapshot, sum), b.Bytes); err != nil {
 		return fleet.Backup{}, err
 	}
-	b.SHA256 = hex.EncodeToString(sum.Sum(nil))
+	b.SHA256, b.StoredBy = hex.EncodeToString(sum.Sum(nil)), s.writersMark(ctx)
 	text, err := json.Marshal(b)
 	if err != nil {
 		return fleet.Backup{}, err

@@ -1,0 +1,88 @@
+package agent_test
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
+	"requorum/internal/node/backup"
+	"requorum/internal/node/etcddir"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+)
+
+// claimInTurn has each installation claim a store, and makes the operators the last one's. An agent hears of that when it starts.
+func claimInTurn(t *testing.T, w *world, url string, installations ...string) {
+	store, err := backup.Open(t.Context(), url)
+	require.NoError(t, err)
+	defer store.Close()
+	for _, installation := range installations {
+		store.WriteAs(w.credentials(pki.Identity{Role: pki.Operator, Name: "claimant"}).Fleet, installation)
+		require.NoError(t, store.Claim(t.Context(), "it is wanted"))
+	}
+	grant, err := store.Grant(t.Context())
+	require.NoError(t, err)
+	for _, o := range w.operators {
+		o.set(func() { o.store = grant })
+	}
+}
+
+func TestNothingIsUploadedAfterAClaimUntilTheStoreHasBeenRead(t *testing.T) {
+	w := newWorld(t)
+	c, _ := archiving(t, w)
+	c.write(1)
+	c.flush()
+	c.killAgent()
+	claimInTurn(t, w, c.BackupURL, "copy", "")
+	segments := filepath.Join(c.BackupURL, "~log", "shop", string(c.id.UID))
+	before, _ := filepath.Glob(segments + "/*.gz")
+	require.NoError(t, os.Symlink("loop", segments+"/loop"))
+	c.restartAgent("")
+	c.write(1)
+	w.eventually("a round has failed to list the store", func() bool {
+		_, err := call(c.machine, api.FlushArchive, c.id)
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "list the archive")
+	})
+	after, _ := filepath.Glob(segments + "/*.gz")
+	require.Equal(t, before, after)
+
+	require.NoError(t, os.Remove(segments+"/loop"))
+	c.flush()
+}
+
+// backUpWithANewLog has a member back up once the store has changed hands, with a log that begins after all that the store has.
+func backUpWithANewLog(t *testing.T, claimants ...string) (err error) {
+	w := newWorld(t)
+	c := w.newMachine().create("shop")
+	claimInTurn(t, w, c.BackupURL, "")
+	c.write(5)
+	must(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id})
+	c.write(5)
+	written := c.state().Applied
+	w.eventually("the database has the writes", func() bool { d, err := etcddir.Read(c.data()); return err == nil && d.Applied.Index >= written })
+	next := c.nextRewrite(c.seal())
+	next.KeepFrom = math.MaxInt64
+	claimInTurn(t, w, c.BackupURL, claimants...)
+	c.restartAgent("")
+	c.resume(next)
+	w.eventually("the backup is taken, or refused for its history", func() bool {
+		_, err = call(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id})
+		return err == nil || fleet.ReasonOf(err) == fleet.RolledBack
+	})
+	return err
+}
+
+func TestANewMemberGoesOnFromWhatItsOwnInstallationStored(t *testing.T) {
+	require.NoError(t, backUpWithANewLog(t, "copy", ""))
+}
+
+func TestANewMemberOfASoundCopyGoesOnFromWhatItsOriginalStored(t *testing.T) {
+	known.Bug{Name: "a-sound-copy-with-new-members-is-blocked", Symptom: "the backup store has entry"}.Always(t, backUpWithANewLog(t, "copy"))
+}

@@ -6,8 +6,8 @@
 
 **Cause.** A new leader whose listing is slow goes on from where its member last heard that the archive ends. That is safe only while nobody else has written.
 
-**Fix.** After each claim, an agent uploads nothing for a member until it has compared the log with the store.
+**Fix.** After each claim, an agent uploads nothing for a member until it has compared the log with the store. If they differ it reports that at once, so a cluster that the claim could not compare is blocked a few seconds after it has a leader, and not half a minute.
 
 **Cost.** In a fleet that has ever claimed its store, a new leader's first upload waits for a listing.
 
-**Test.** `agent` `TestNothingIsUploadedAfterAClaimUntilTheStoreHasBeenRead`.
+**Tests.** `agent` `TestNothingIsUploadedAfterAClaimUntilTheStoreHasBeenRead` and `TestAnotherHistoryInAClaimedStoreIsReportedAtOnce`.

@@ -59,6 +59,8 @@ type archive struct {
 
 	// gap is set if it has done that, or no snapshot leads to where it goes on. The store then shows both ends of the gap.
 	gap atomic.Bool
+	// differs is set while a store that was claimed shows another history.
+	differs atomic.Bool
 	// reached is end, as of when there was last no gap.
 	reached atomic.Uint64
 
@@ -74,7 +76,7 @@ func (r *archive) describe(h *api.VolumeHint, every time.Duration) {
 	if r.due.IsZero() {
 		return
 	}
-	h.Unarchived, h.ArchiveGap = time.Since(r.whole) > every+archiveGrace, r.gap.Load()
+	h.Unarchived, h.ArchiveGap = r.differs.Load() || time.Since(r.whole) > every+archiveGrace, r.gap.Load()
 	if h.Unarchived || h.ArchiveGap {
 		h.ArchivedAt = api.StampOf(r.whole)
 	}
@@ -156,6 +158,7 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		return nil
 	}
 	defer a.tellArchived(p)
+	defer func() { r.differs.Store(r.uncompared && isOtherHistory(r.unread)) }()
 	store, err := a.archiveStore()
 	if err != nil {
 		return err

@@ -98,7 +98,11 @@ func (r *archive) check(ctx context.Context, store *backup.Store, c backup.Clust
 // findEnd begins to read where the archive ends.
 func (r *archive) findEnd(ctx context.Context, store *backup.Store, c backup.Cluster, dir string) {
 	r.read(func() storeNews {
-		end, err := readStoreEnd(ctx, store, c, dir)
+		var end storeEnd
+		err := store.MayWrite(ctx) // first, since another owner may add to whatever is read
+		if err == nil {
+			end, err = readStoreEnd(ctx, store, c, dir)
+		}
 		return func(committed fleet.Position) error {
 			if err != nil {
 				return err
@@ -116,9 +120,8 @@ func (r *archive) resume(c backup.Cluster, stored storeEnd, dir string, committe
 	if err != nil || !log.Has(committed) {
 		return cmp.Or(err, errUnwritten)
 	}
-	// What retention has removed stays removed.
-	if len(segments) == 0 && base.Key != "" && (r.end.Index != 0 || !log.Has(start.Last)) {
-		start = backup.Segment{Last: base.Applied, Revision: base.Revision}
+	if len(segments) == 0 && base.Key != "" {
+		start = startBeside(base, log, r.end)
 	}
 	chain := backup.NewChain(base, segments)
 	r.root, r.checked = backup.Chain{Base: base, Segments: slices.Clone(chain.Segments[:min(1, len(chain.Segments))])}, time.Now()
@@ -130,6 +133,15 @@ func (r *archive) resume(c backup.Cluster, stored storeEnd, dir string, committe
 		slog.Warn("the leader's log begins after the archive's end", "cluster", c.Name, "from", start.Last, "to", r.end)
 	}
 	return nil
+}
+
+// startBeside says where an empty archive begins if the store has a snapshot. That may have come before the first round, so
+// a log that is whole from the start of its history is archived whole. But what retention has removed stays removed.
+func startBeside(snapshot fleet.Backup, log fleet.Log, uploaded fleet.Position) backup.Segment {
+	if whole := log.Base.Term == log.Base.Term.Generation().FirstTerm(); whole && uploaded.Compare(log.Base) <= 0 && log.Has(snapshot.Applied) {
+		return backup.Segment{Last: log.Base}
+	}
+	return backup.Segment{Last: snapshot.Applied, Revision: snapshot.Revision}
 }
 
 // guessEnd reports whether the archive can go on before the store has said where it ends. It goes on from the

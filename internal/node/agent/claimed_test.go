@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -85,4 +86,16 @@ func TestANewMemberGoesOnFromWhatItsOwnInstallationStored(t *testing.T) {
 
 func TestANewMemberOfASoundCopyGoesOnFromWhatItsOriginalStored(t *testing.T) {
 	known.Bug{Name: "a-sound-copy-with-new-members-is-blocked", Symptom: "the backup store has entry"}.Always(t, backUpWithANewLog(t, "copy"))
+}
+
+func TestAnotherHistoryInAClaimedStoreIsReportedAtOnce(t *testing.T) {
+	w := newWorld(t)
+	c, store := archiving(t, w)
+	c.killAgent()
+	theirs := backup.Segment{Last: fleet.Position{Term: fleet.Generation(9).FirstTerm(), Index: 900}, At: time.Now()}
+	require.NoError(t, store.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID}, &theirs, backup.Contents{}))
+	claimInTurn(t, w, c.BackupURL, "original", "copy")
+	c.ArchiveEvery = time.Hour // so that it is never late
+	c.restartAgent("")
+	w.eventually("it is reported", func() bool { return w.operators[0].hint(c.id.Volume).Unarchived })
 }

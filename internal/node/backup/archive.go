@@ -207,6 +207,8 @@ func (s *Store) PutSegment(ctx context.Context, c Cluster, g *Segment, contents 
 	// A chain would take a bad one before the retry's. After any other error it may be whole, and another leader may go on from it.
 	if err = s.write(ctx, g.key(c), stored); errors.Is(err, errWrongSize) {
 		err = errors.Join(err, s.remove(ctx, g.key(c)))
+	} else if err == nil {
+		err = s.keepIfOwner(ctx, g.key(c))
 	}
 	return err
 }

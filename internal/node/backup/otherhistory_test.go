@@ -35,9 +35,9 @@ func TestWhatAFormerOwnerStoredIsInDoubt(t *testing.T) {
 
 	_, err := copied.MayEndOtherHistory(ctx, Cluster{"shop", "u"}, at(1, 9))
 	require.ErrorIs(t, err, ErrNotOwner)
+	theirs := archive(t, original, "u", at(0, 0), at(1, 9), 5)
 	require.NoError(t, copied.Claim(ctx, "the original is gone"))
 	original.writer.ownedAt = original.writer.ownedAt.Add(60 * ownerTrusted) // it has yet to notice
-	theirs := archive(t, original, "u", at(0, 0), at(1, 9), 5)
 	require.NoError(t, original.NoteSameHistory(ctx, Cluster{"shop", "u"}))
 	require.True(t, doubts(t, copied, theirs.Last))
 	require.NoError(t, copied.NoteSameHistory(ctx, Cluster{"shop", "u"}))

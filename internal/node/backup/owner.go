@@ -75,8 +75,25 @@ func (s *Store) OwnedSince() (never time.Time) {
 	return s.writer.since
 }
 
+// MayWrite refuses as a write would, while the store is another's.
+func (s *Store) MayWrite(ctx context.Context) error { return s.checkOwner(ctx) }
+
 // checkOwner lets anyone write a part that has no owner, as one of an earlier release has none.
-func (s *Store) checkOwner(ctx context.Context) error {
+func (s *Store) checkOwner(ctx context.Context) error { return s.checkOwnerWithin(ctx, ownerTrusted) }
+
+// keepIfOwner follows the upload of a part of a history, and takes it back if the store has been claimed. So whatever
+// stays was there before a claim ended, and the claimer's comparison sees it.
+func (s *Store) keepIfOwner(ctx context.Context, keys ...string) error {
+	err := s.checkOwnerWithin(ctx, 0)
+	if errors.Is(err, ErrNotOwner) {
+		for _, key := range keys {
+			err = errors.Join(err, s.removeObject(context.WithoutCancel(ctx), key))
+		}
+	}
+	return err
+}
+
+func (s *Store) checkOwnerWithin(ctx context.Context, trusted time.Duration) error {
 	w := s.writer
 	if w == nil {
 		return nil
@@ -86,7 +103,7 @@ func (s *Store) checkOwner(ctx context.Context) error {
 	w.mu.Lock()
 	ownedAt, asked := w.ownedAt, time.Now()
 	w.mu.Unlock()
-	if asked.Sub(ownedAt) < ownerTrusted {
+	if asked.Sub(ownedAt) < trusted {
 		return nil
 	}
 	// A claim deletes the former owner's object. So one that was the only owner needs no listing, which an upload would wait for.

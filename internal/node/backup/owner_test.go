@@ -85,3 +85,23 @@ func TestAnUnfinishedUploadIsNoOwner(t *testing.T) {
 	require.NoError(t, s.write(t.Context(), s.writer.key(t.Context())+".1.tmp", nil))
 	require.NoError(t, s.Own(t.Context()))
 }
+
+func TestAFormerOwnerAddsNothingToAHistoryAfterAClaim(t *testing.T) {
+	dir, c, ctx := t.TempDir(), Cluster{"shop", "u"}, t.Context()
+	agents := []*Store{openAs(t, dir, "fleet", "here"), openAs(t, dir, "fleet", "here")}
+	for _, s := range agents {
+		require.NoError(t, s.Claim(ctx, "it is new"))
+		putAt(t, s, c, 1, 2, nil)
+	}
+	copied := openAs(t, dir, "fleet", "there")
+	require.NoError(t, copied.Claim(ctx, "the original still runs"))
+	before := listed(t, copied, c)
+
+	require.ErrorIs(t, agents[0].PutSegment(ctx, c, &Segment{After: at(1, 2), Last: at(1, 9), At: time.Now()}, Contents{}), ErrNotOwner)
+	_, err := agents[1].put(ctx, c, record{Backup: fleet.Backup{Applied: at(1, 9)}}, bytes.NewReader(nil))
+	require.ErrorIs(t, err, ErrNotOwner)
+	end, err := copied.End(ctx, c)
+	require.NoError(t, err)
+	require.Equal(t, at(1, 2), end)
+	require.Equal(t, before, listed(t, copied, c))
+}

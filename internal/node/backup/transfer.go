@@ -108,7 +108,10 @@ func (s *Store) put(ctx context.Context, c Cluster, b record, snapshot io.Reader
 	if err != nil {
 		return fleet.Backup{}, err
 	}
-	return b.Backup, s.write(ctx, b.Key+recordSuffix, text)
+	if err := s.write(ctx, b.Key+recordSuffix, text); err != nil {
+		return b.Backup, err
+	}
+	return b.Backup, s.keepIfOwner(ctx, b.Key+recordSuffix, b.Key)
 }
 
 func (s *Store) write(ctx context.Context, key string, content []byte) error {

@@ -102,6 +102,25 @@ func (n *node) AwaitMatch(ctx context.Context, reply any) error {
 	}
 }
 
+// expectMatched lets a learner vote only with a copy that two voters have. It would otherwise match the wrong one that it was
+// made from. A lone voter has nobody to ask, and a cluster that is shut answers nobody.
+func (m *member) expectMatched(ctx context.Context, learner fleet.MemberID) error {
+	if len(m.otherVoters()) == 0 || m.node.Barred() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	theirs, err := m.sampleOf(ctx, learner)
+	if err != nil {
+		return fleet.Refuse(fleet.Behind, "learner %s has not given its mark: %v", learner, err)
+	} else if ours, known := m.node.sums.Backend().MarkAt(theirs.Index); known && ours.Differs(theirs.Mark) {
+		return fleet.Refuse(fleet.Behind, "learner %s differs from the leader at entry %d", learner, theirs.Index)
+	} else if err := m.node.AwaitMatch(ctx, nil); err != nil {
+		return fleet.Refuse(fleet.Behind, "learner %s must wait: %v", learner, err)
+	}
+	return nil
+}
+
 // run asks one question at a time, which all replies share.
 func (x *matcher) run(ctx context.Context) {
 	for {

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/node/fatal"
 )
 
@@ -131,6 +132,40 @@ func TestACopyThatSkipsTheEndOfARightSendsNoEventUnderIt(t *testing.T) {
 		return err
 	})
 	require.Error(t, watch())
+}
+
+// The learner skips the same write as its source, which stands for having been filled from it.
+func TestNoCopyOfAWrongCopyGetsAVote(t *testing.T) {
+	t.Parallel()
+	for name, wrongLeader := range map[string]bool{"the leader is its source": true, "its source no longer leads": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			leader := c.create(fleet.AsSource)
+			if wrongLeader {
+				leader.runWith(skipping)
+			} else {
+				leader.run()
+			}
+			voters := []*process{leader, leader.join(c.create(fleet.AsEmpty).run()), leader.join(c.create(fleet.AsEmpty).run())}
+			serve(time.Hour, voters...)
+			learner := c.create(fleet.AsEmpty).runWith(skipping)
+			leader.change(fleet.AddLearner, learner)
+			written := c.put(leader.client(), "k", "old")
+			learner.await(func(s message.MemberState) bool { return int64(s.Revision) >= written && !s.Uncompared })
+			skipped := voters[1].client().Txn(c.context()).If(clientv3.Compare(clientv3.Version("denied"), "=", 0)).Then(clientv3.OpPut("k", "new"))
+			eventually(t, func() error {
+				if _, err := skipped.Commit(); err != nil && !voters[1].state().Corrupt {
+					return err
+				}
+				return nil
+			})
+
+			promote := fleet.Change{Kind: fleet.Promote, Member: learner.Identity.Member, URLs: []string{learner.peerURL()}}
+			err := leader.propose(fleet.Proposal{Change: promote, From: leader.state().Membership})
+			require.True(t, err != nil || leader.state().Corrupt, "it votes in a cluster that serves")
+		})
+	}
 }
 
 // The compaction never ends, so no comparison of keys could.

@@ -84,6 +84,11 @@ func (m *member) propose(ctx context.Context, req message.ProposeRequest) (none 
 			return none, err
 		}
 	}
+	if p.Kind == fleet.Promote {
+		if err := m.expectMatched(ctx, p.Member); err != nil {
+			return none, err
+		}
+	}
 	if peer, _ := before.Find(p.Member); p.Kind == fleet.Remove && !peer.Learner {
 		if err := awaitRemaining(ctx, before, p.Member, commit); err != nil {
 			return none, err

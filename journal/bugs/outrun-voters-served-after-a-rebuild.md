@@ -8,7 +8,7 @@
 
 **Fix.** The planner seals each running member of an unproved record if the record, a backup, a mirror or the archive has a later generation, or if a copy had a commit that no member's log has.
 
-**Two attempts that showed nothing.** If the store has the record of a restore, the old volumes are retired, and were sealed for that. If an earlier rebuild had skipped the later number, the survey passes over it, and the comparison with the store seals the members some seconds later.
+**Two attempts that showed nothing.** If the store has the record of a restore, the old volumes are retired, and were sealed for that. If an earlier rebuild had skipped the later number, [the comparison with the store](a-rebuild-passed-over-the-archives-end.md) seals them.
 
 **Cost.** A forged later backup now stops the cluster at a rebuild, as it does at any other time.
 

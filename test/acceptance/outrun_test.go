@@ -11,7 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/message"
+	"requorum/internal/node/volume"
+	"requorum/internal/wire/access"
 )
 
 // takeFromStore moves a folder away. The result puts its files back among any newer ones.
@@ -28,6 +31,32 @@ func (h smallHosts) takeFromStore(folder string) (giveBack func()) {
 			return os.Rename(filepath.Join(away, path), filepath.Join(h.store, path))
 		}))
 	}
+}
+
+func TestARebuildOpensNoClusterThatLacksItsArchivedWrites(t *testing.T) {
+	t.Parallel()
+	h := onSmallHosts(t, 11000)
+	h.create()
+	h.awaitArchived(h.put(h.members(), "early"))
+	h.run("backup", "shop")
+	h.putBackAfter(func() { h.awaitArchived(h.put(h.members(), "original")) })
+	h.turnOn(h.machines...)
+	h.rebuild()
+	h.eventually(func(t *assert.CollectT) {
+		require.True(t, report[access.Explanation](t, h.user, "explain", "shop").Record.BehindStore())
+	})
+	volumes, _ := filepath.Glob(filepath.Join(filepath.Dir(h.machines[0]), "*", "volumes", "shop.*")) // the pattern is valid
+	require.Len(t, volumes, 3)
+	for _, dir := range volumes {
+		if kept, err := volume.ReadRecordCopy(dir); err == nil && kept != nil {
+			require.Less(t, kept.Version, int64(restate.VersionsPerGeneration), "the rebuilt ledger let it serve first")
+		}
+	}
+	h.eventually(func(t *assert.CollectT) {
+		h.mustRun(t, "restore", "shop", "--latest", "--accept-data-loss", "--reason", "the original had the clients")
+	})
+	h.await(message.Healthy, 2)
+	h.awaitOnlyKeys(h.members(), "early", "original")
 }
 
 // The voters of a fleet's copy run when its ledger is rebuilt. Only the archive shows that the original went on to generation 2.

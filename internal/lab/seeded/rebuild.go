@@ -307,6 +307,8 @@ func (w *world) restated(c fleet.Cluster) {
 	case c.Deleting:
 	case w.hearsay.deletion != nil && c.Opened != 0:
 		w.breach("a rebuild undoes no deletion", "the store has the order, and the record is proved")
+	case c.Phase == fleet.Open && w.hearsay.end.Term.Generation() == c.Opened && !slices.ContainsFunc(w.volumes, func(d *disk) bool { return d.damage != intact }):
+		w.breach("a rebuild opens no cluster that is behind its store", "generation %d lacks %v", c.Opened, w.hearsay.end)
 	case c.Opened < last && w.erased(last):
 		w.endExcused("with every trace of a generation erased")
 	case c.Opened < last:

@@ -18,6 +18,7 @@ var hearsayBlows = []fault{
 		deleteElsewhere(w, leader)
 	})},
 	{"ledger lost twice, with no word of the first rebuild", once(loseUnheard)},
+	{"ledger lost beside another copy's archive", once(loseBehindStore)},
 }
 
 // hearsay is what those blows add to a survey, or take from it.
@@ -32,6 +33,8 @@ type hearsay struct {
 	mirrorsAfter fleet.Generation
 	// unread, if set, is a volume that no survey reads. Those that are still blank are then left out, as if they had yet to be made.
 	unread fleet.VolumeID
+	// end is an entry that another copy of the fleet archived.
+	end fleet.Position
 	// onceTold strikes when the store next hears of an override's opening.
 	onceTold func()
 }
@@ -80,6 +83,12 @@ func (h hearsay) amend(found restate.Findings, machines []*machine) restate.Find
 			found.Stored = []restate.Stored{{UID: uid}}
 		}
 		found.Stored[0].Copy = h.deletion
+	}
+	if h.end.Index != 0 && !found.StoreUnread {
+		if found.Stored == nil {
+			found.Stored = []restate.Stored{{UID: uid}}
+		}
+		found.Stored[0].End = h.end
 	}
 	if h.mirrorsAfter != 0 {
 		found.Mirrors = filter(found.Mirrors, func(m fleet.MirrorTestimony) bool { return m.Of.Generation() <= h.mirrorsAfter })
@@ -136,6 +145,19 @@ func storeRunsAhead(w *world, _ *process) {
 			w.breach("a cluster behind its store goes on only past it", "generation %d began, and the store has %d", g, stored)
 		}
 	})
+}
+
+// loseBehindStore loses the ledger while the store has an entry that no member does.
+func loseBehindStore(w *world, leader *process) {
+	w.every(nil, proveEvery, w.prove)
+	w.hearsay.end = fleet.Position{Term: leader.state.Term, Index: 1 << 30}
+	w.lasting("the store's entry", func() { w.hearsay.end = fleet.Position{} })
+	w.every(nil, time.Second, func() {
+		if w.hearsay.end.Index == 0 && w.ledger.down == 0 && w.ledger.record.BehindStore() {
+			w.edit(func(c *fleet.Cluster) { c.LiftIfStoreEnds(fleet.Position{}) })
+		}
+	})
+	loseLedger(w, aim{})
 }
 
 // loseMachineList replaces every voter, and then loses the ledger with all word of the machines that took their place.

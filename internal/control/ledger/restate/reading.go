@@ -19,6 +19,9 @@ type reading struct {
 	stored, storeUnread bool
 	storedHistory       fleet.Revision
 	archived            fleet.Generation
+	// end and endDoubted are as in Stored.
+	end        fleet.Position
+	endDoubted bool
 	// condemned is set if the store or machines show an order to delete it.
 	condemned bool
 	// unlisted is set if a silent machine may have a volume that nothing lists.
@@ -93,6 +96,7 @@ func readWithout(void []fleet.Generation, left fleet.RecordCopy, all Findings, d
 	if i := slices.IndexFunc(all.Stored, func(s Stored) bool { return s.UID == uid }); i >= 0 {
 		r.backup, r.stored = all.Stored[i].Newest, all.Stored[i].Newest != nil || all.Stored[i].Copy == nil
 		r.storedHistory, r.archived, r.condemned = all.Stored[i].History, all.Stored[i].Archived, all.Stored[i].Deleting
+		r.end, r.endDoubted = all.Stored[i].End, all.Stored[i].EndDoubted
 	}
 	r.condemned = r.condemned || all.orderedDeleted(left, uid)
 	if !left.Record.KnowsUID() || left.Record.UID == uid {

@@ -74,6 +74,9 @@ type Stored struct {
 	History fleet.Revision
 	// Archived is the archive's last generation, if that is later than Copy's and Newest's.
 	Archived fleet.Generation
+	// End is its last entry there, unless another installation owns the store. EndDoubted is set if that may be another copy's.
+	End        fleet.Position
+	EndDoubted bool
 	// Deleting is set if the store shows an order to delete it, and Copy does not.
 	Deleting bool
 }
@@ -87,6 +90,8 @@ func Record(left fleet.RecordCopy, found Findings) (fleet.Cluster, bool) {
 	c = r.withLapse(c)
 	if was := left.Record; was.BehindStore() && was.UID == c.UID && c.Unproved == nil && c.Opened == was.Opened {
 		c.BlockBehindStore(was.Unproved.Reach)
+	} else if c.Unproved == nil && !c.Deleting && c.Dispute == "" && r.lacksStoresEnd() {
+		c.BlockBehindStore(r.end)
 	}
 	return c, exists
 }

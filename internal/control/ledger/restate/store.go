@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/backup"
 )
 
 const listingsAtOnce = 32
@@ -55,9 +56,8 @@ func (s Surveyor) readStore(ctx context.Context, all map[fleet.ClusterName]Findi
 			holdings, err := s.Backups.Holdings(ctx, found.Name)
 			found.LeaseBounds = map[fleet.ClusterUID]time.Duration{}
 			for _, h := range holdings {
-				archived, failed := s.Backups.ArchivedBeyond(ctx, h)
-				err = errors.Join(err, failed)
-				found.Stored = append(found.Stored, Stored{UID: h.UID, Copy: h.Copy, Newest: h.Newest, History: h.History, Archived: archived, Deleting: h.Deleting})
+				stored, failed := s.readStored(ctx, h)
+				found.Stored, err = append(found.Stored, stored), errors.Join(err, failed)
 				found.LeaseBounds[h.UID] = h.LeaseBound
 			}
 			if err != nil {
@@ -73,4 +73,22 @@ func (s Surveyor) readStore(ctx context.Context, all map[fleet.ClusterName]Findi
 	if err := reads.Wait(); err != nil {
 		slog.Warn("the backup store could not be read", "error", err)
 	}
+}
+
+// readStored adds the archive to what a listing found.
+func (s Surveyor) readStored(ctx context.Context, h backup.Holding) (stored Stored, err error) {
+	stored = Stored{UID: h.UID, Copy: h.Copy, Newest: h.Newest, History: h.History, Deleting: h.Deleting}
+	// The snapshots of a deleted cluster, or of another fleet's, need not be readable.
+	if stored.Archived, err = s.Backups.ArchivedBeyond(ctx, h); err != nil || h.Copy != nil && (h.Copy.Record.Deleting || h.Copy.Fleet != s.Fleet) {
+		return stored, err
+	}
+	end, err := s.Backups.End(ctx, h.Cluster)
+	if err != nil || end.Index == 0 {
+		return stored, err
+	}
+	if stored.EndDoubted, err = s.Backups.MayEndOtherHistory(ctx, h.Cluster, end); errors.Is(err, backup.ErrNotOwner) {
+		return stored, nil // a copy is compared only once it claims the store
+	}
+	stored.End = end
+	return stored, err
 }

@@ -79,18 +79,28 @@ func (p *process) proposeLost() {
 }
 
 func (p *process) noteLed(e *entry) {
-	if p.leads() && e.Term == p.term() || p.led != nil && e.Term == p.led.Term && e.Index > p.led.Index {
-		p.led = e
+	if p.leads() && e.Term == p.term() || e.Term == p.led.Term && e.Index > p.led.Index {
+		p.led = e.Position
+	}
+}
+
+// noteSent is needed too, since a later leader may replace an entry that Raft has queued for a follower, and that was never saved.
+func (p *process) noteSent(messages []*pb.Message) {
+	for _, m := range messages {
+		last := fleet.Position{Term: fleet.Term(m.GetTerm()), Index: fleet.Index(m.GetIndex()) + fleet.Index(len(m.Entries))}
+		if m.GetType() == pb.MsgApp && last.Compare(p.led) > 0 {
+			p.led = last
+		}
 	}
 }
 
 // vouchForTerm has every member hear at once if the last term that this process led was whole.
 func (p *process) vouchForTerm() {
-	if led := p.led; led != nil && led.Term < p.state.Term && p.terms().Committed() {
-		if found := p.state.at(led.Index); found.Index == led.Index && gate.EndedWhole(led.Position, found.Term) {
+	if led := p.led; led.Term != 0 && led.Term < p.state.Term && p.terms().Committed() {
+		if found := p.state.at(led.Index); found.Index == led.Index && gate.EndedWhole(led, found.Term) {
 			p.w.history.whole = append(p.w.history.whole, gate.SentIn(led.Term))
 		}
-		p.led = nil
+		p.led = fleet.Position{}
 	}
 }
 

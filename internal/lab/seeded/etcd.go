@@ -138,6 +138,7 @@ func (p *process) pump() {
 	for !p.dead && !p.saving && p.node.HasReady() {
 		rd := p.node.Ready()
 		p.saving = true
+		p.noteSent(rd.Messages)
 		if rd.SoftState != nil && p.leader != fleet.MemberID(rd.Lead) {
 			if p.leader = fleet.MemberID(rd.Lead); p.leads() {
 				p.w.log("%v leads", p)

@@ -61,7 +61,7 @@ type process struct {
 	// calls wait for a round, and parked for the next generation to open.
 	calls, parked []*call
 	awaited       []*awaited
-	led           *entry // the last that it made as a leader
+	led           fleet.Position // the last that it sent or saved as a leader
 	// leaseLength is zero until it has had a lease, and so knows that its generation has opened.
 	leaseLength time.Duration
 	watched     bool

@@ -23,13 +23,19 @@ func withMissedWrites(records []fleet.Cluster) (names []fleet.ClusterName) {
 }
 
 // lossOf returns what a mirror's writes are judged against, if a generation went on without them.
-func lossOf(c fleet.Cluster, m fleet.Mirror) (_ fleet.Loss, found bool) {
-	g := m.Of.Generation()
+func lossOf(history api.History, m fleet.Mirror) (_ fleet.Loss, found bool) {
+	c, g := history.Record, m.Of.Generation()
 	loss, overridden := c.Losses.Ending(g)
 	if m.Keep && m.WasNeeded() && (!overridden || loss.Opened != g) {
-		return fleet.Loss{Opened: g, Override: m.Bypassed.By, Kept: m.Bypassed.Kept}, true
+		return recoveryLoss(history, g, m.Bypassed.By, m.Bypassed.Kept), true
 	}
 	return loss, overridden && (m.Keep || g == c.Opened)
+}
+
+// recoveryLoss is for a generation that another ended with no override.
+func recoveryLoss(history api.History, ended, by fleet.Generation, kept fleet.Log) fleet.Loss {
+	hot := slices.ContainsFunc(history.Certificates, func(c fleet.Certificate) bool { return c.Case.Opened == ended && c.Origin.Hot })
+	return fleet.Loss{Opened: ended, Override: by, Kept: kept, Carried: hot}
 }
 
 // tailLoss is lossOf for a kept volume, if its log goes on past the history that a recovery chose.
@@ -44,7 +50,7 @@ func (s *Server) tailLoss(ctx context.Context, history api.History, ref message.
 	}
 	g := log.Last.Term.Generation()
 	end := plan.EndingOf(ref.UID, g, history.Certificates)
-	return fleet.Loss{Opened: g, Override: end.By, Kept: end.Kept}, err == nil && end.By != 0 && !end.Abandoned && log.Last.Compare(end.Kept.Last) > 0
+	return recoveryLoss(history, g, end.By, end.Kept), err == nil && end.By != 0 && !end.Abandoned && log.Last.Compare(end.Kept.Last) > 0
 }
 
 // noteSalvaged ends the incident of a mirror whose writes have been printed.

@@ -79,7 +79,7 @@ func (s *Server) examineAtKeepers(ctx context.Context, name fleet.ClusterName, c
 	stored := sync.OnceValue(func() fleet.Position { return s.storedEnd(ctx, history.Record) })
 	for _, m := range mirrors {
 		k := keptMirror{KeptVolume: api.KeptVolume{Volume: m.Of.Volume, Mirror: m.ID, Machine: m.Keeper}}
-		if loss, found := lossOf(history.Record, m); found {
+		if loss, found := lossOf(history, m); found {
 			k.Override, k.loss, k.speaks = loss.Override, loss, loss.Opened == m.Of.Generation() && m.State == fleet.InForce
 		} else {
 			k.Stored = stored()

@@ -31,6 +31,8 @@ type Loss struct {
 	// Recovered is set only for the salvage of one log, whose generation ended in a recovery that lost nothing.
 	// It has every entry of that generation that committed.
 	Recovered Log `json:"recovered,omitzero"`
+	// Carried is set only for a salvage too. Opened ended in a hot recovery, whose survivors proposed their lost writes again (rule 20).
+	Carried bool `json:"carried,omitzero"`
 }
 
 // Forked reports whether nothing says which of the volumes' writes were kept.

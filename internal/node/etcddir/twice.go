@@ -68,7 +68,7 @@ func (s *sifter) unlisted(at fleet.Position, committed bool) bool {
 	switch {
 	case s.loss.Forked():
 		return true
-	case at.Term < log.Last.Term: // this is the deposed leader's log, and the second proposal may be anywhere in the kept one
+	case at.Term < log.Last.Term, s.loss.Carried: // this is the deposed leader's log, and the second proposal may be anywhere in the kept one or after it
 		return !committed
 	case s.joined, noted.AllRequests && etcddb.CanMatch(noted.Requests):
 		return false

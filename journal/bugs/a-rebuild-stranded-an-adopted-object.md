@@ -10,6 +10,6 @@
 
 **Not chosen.** To accept any source once the stage is `Adopted` would tell the owner of another etcd that its data had moved.
 
-**Test.** `TestOnlyTheSameManifestTakesAnAdoptedClusterOverUnasked`, and the tester's case.
+**Test.** `TestOnlyTheSameManifestTakesAnAdoptedClusterOver`, and the tester's case.
 
 **What remains.** There is no label if an earlier controller last applied the spec, or if the object has all 14 labels of its own. The refusal then stands until `adopt` is taken out of the spec.

@@ -117,6 +117,9 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		return made, err
 	}
 	look, err := s.assessToRewind(ctx, req.Cluster)
+	if err == nil && s.RefuseCopy != nil {
+		err = s.RefuseCopy(look.Record)
+	}
 	if err != nil {
 		return made, err
 	}

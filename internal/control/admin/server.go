@@ -51,6 +51,8 @@ type Deps struct {
 	BackUp func(context.Context, api.BackUpRequest) (fleet.Backup, error)
 	// NoteCutover, if set, puts an adoption's cutover on record that only the cluster's members know of.
 	NoteCutover func(context.Context, fleet.ClusterName) error
+	// RefuseCopy, if set, fails for an adoption's copy that has not been cut over.
+	RefuseCopy func(fleet.Cluster) error
 	// Unrestorable, if set, returns the clusters whose last trial of a restore failed.
 	Unrestorable func() []fleet.ClusterName
 	// Expired, if set, returns the silent machines whose certificates have run out, in order.

@@ -48,6 +48,8 @@ type attempt struct {
 	// comparing is set from a comparison of the keys on.
 	comparing *comparison
 	dismissal dismissal
+	// checked is the copy's History when the old cluster was last seen to go on from it.
+	checked *fleet.Revision
 	// paused is when clients' calls were first held for the fence that stands.
 	paused time.Time
 	// heldUp is the time that has gone on waits and failures since the last step forward.
@@ -347,6 +349,9 @@ func (t *attempt) sit(ctx context.Context, r adoption.Record, old adoption.Membe
 func (t *attempt) take(life, ctx context.Context, r adoption.Record, old adoption.Membership, step adoption.Step) error {
 	switch step.Action {
 	case adoption.Follow:
+		if err := t.checkHistory(ctx); errors.As(err, new(fatal)) { // or at the next look
+			return err
+		}
 		pace.Sleep(ctx, lookEvery)
 	case adoption.AwaitTurn:
 		for end := time.Now().Add(lookEvery); !t.hasTurn.Load() && time.Now().Before(end) && pace.Sleep(ctx, reviewEvery); {
@@ -365,13 +370,18 @@ func (t *attempt) take(life, ctx context.Context, r adoption.Record, old adoptio
 		pace.Sleep(ctx, reviewEvery)
 		return t.seats.taken[step.Seat.ID].publish(r.SeatName(step.Seat.Rank))
 	case adoption.AddSeat, adoption.Promote, adoption.RemoveSeat:
+		if step.Action == adoption.AddSeat {
+			t.checked = nil
+		}
 		return t.changeSeat(ctx, old, step)
 	case adoption.MakeCopy:
 		return t.makeCopy(ctx, r, old)
 	case adoption.FillGap:
 		return t.fillGap(ctx, r, old)
 	case adoption.CaughtUp:
-		if err := t.point(ctx, 0); err != nil {
+		if err := t.checkHistory(ctx); err != nil {
+			return err
+		} else if err := t.point(ctx, 0); err != nil {
 			return err
 		}
 		return t.note(ctx, (*adoption.Record).CatchUp)

@@ -1,7 +1,6 @@
 package adopter
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,16 +82,70 @@ func (a *Adopter) awaitFed(ctx context.Context, r adoption.Record) (err error) {
 	defer cancel()
 	old := newOldCluster(r.Source, r.OldID)
 	defer old.close()
-	for goal, again := fleet.Index(0), true; again; again = pace.Sleep(ctx, retryAfter) {
-		var unreached error
-		if goal == 0 {
-			goal, unreached = old.committed(ctx)
-		}
-		state, silent := a.stateOf(ctx, r)
-		if silent == nil && (state.Copy == nil || goal != 0 && state.Copy.At.Index >= goal) {
+	var goal adoption.Reach
+	for again := true; again; again = pace.Sleep(ctx, retryAfter) {
+		state, failure := a.stateOf(ctx, r)
+		if failure == nil && state.Copy == nil {
 			return nil
+		} else if failure == nil && goal.Index == 0 {
+			goal, failure = old.goesOnFrom(ctx, state)
 		}
-		err = cmp.Or(unreached, silent, errors.New("it has yet to catch up"))
+		switch {
+		case errors.As(failure, new(fatal)):
+			return failure
+		case failure != nil:
+			err = failure
+		case reachOf(state).Covers(goal):
+			return nil
+		case reachOf(state).Index >= goal.Index:
+			return differs(state, goal)
+		default:
+			err = errors.New("it has yet to catch up")
+		}
 	}
 	return err
+}
+
+func reachOf(state api.CopyState) adoption.Reach {
+	return adoption.Reach{Index: state.Copy.At.Index, Revision: state.Revision}
+}
+
+func differs(state api.CopyState, old adoption.Reach) fatal {
+	return fatal{fleet.Refuse(fleet.Mismatch, "the copy has revision %d at entry %d, and the old cluster %d at %d: one of them has been restored, or they have applied a write differently",
+		state.Revision, state.Copy.At.Index, old.Revision, old.Index)}
+}
+
+// goesOnFrom returns how far the old cluster has come, if that can be from where its copy was just before.
+func (o *oldCluster) goesOnFrom(ctx context.Context, state api.CopyState) (none adoption.Reach, _ error) {
+	now, err := o.committed(ctx)
+	if err != nil {
+		return none, err
+	} else if !reachOf(state).LeadsTo(now) {
+		return none, differs(state, now)
+	}
+	return now, nil
+}
+
+// checkHistory is due once a seat has been added, since a restore of the old cluster ends the earlier ones, and after an override of the copy.
+func (t *attempt) checkHistory(ctx context.Context) error {
+	history := t.cluster(t.name).History
+	if t.checked != nil && *t.checked == history {
+		return nil
+	}
+	state, err := t.send(ctx, nil)
+	if err == nil && state.Copy != nil {
+		_, err = t.old.goesOnFrom(ctx, state)
+	}
+	if err == nil {
+		t.checked = &history
+	}
+	return err
+}
+
+// RefuseCopy fails for a cluster that passes its clients' calls to another etcd.
+func (a *Adopter) RefuseCopy(c fleet.Cluster) error {
+	if r := a.cached(c.Spec.Name); r.UID == c.UID && !r.Stage.Decided() || a.Forgotten(c) {
+		return fleet.Refuse(fleet.Mismatch, "%s has not been cut over, so its clients would go on with the old cluster's keys: cut it over first, or restore with --as", c.Spec.Name)
+	}
+	return nil
 }

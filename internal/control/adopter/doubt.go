@@ -42,7 +42,11 @@ func (a *Adopter) recall(ctx context.Context, c fleet.Cluster, source adoption.S
 	r.Recall(listed)
 	members := r.Split(listed)
 	if len(members.Seats) == 0 {
-		return none, fleet.Refuse(fleet.Invalid, "%s exists, and a cluster can be adopted only under a new name", c.Spec.Name)
+		reason := fleet.Invalid
+		if was := a.cached(c.Spec.Name); was.UID == c.UID && was.Stage.Decided() {
+			reason = fleet.NotFound // it may be this very adoption, whose address a rebuild has lost
+		}
+		return none, fleet.Refuse(reason, "%s exists, and a cluster can be adopted only under a new name", c.Spec.Name)
 	}
 	if r.Spec.Seed, r.OldPeers = nil, peersOf(members.Real); r.Version == "" {
 		r.Version = old.lowestVersion(ctx, members.Real)

@@ -200,18 +200,29 @@ func (m oldMember) barrier(ctx context.Context) (oldMember, error) {
 	return m.again(ctx)
 }
 
-// committed returns an entry that is after every write so far.
-func (o *oldCluster) committed(ctx context.Context) (fleet.Index, error) {
+// committed returns a revision that is after every write so far, and an entry that is after that revision's.
+func (o *oldCluster) committed(ctx context.Context) (none adoption.Reach, _ error) {
 	listed, err := o.members(ctx)
 	if err != nil {
-		return 0, err
+		return none, err
 	}
 	leader, err := o.leader(ctx, listed)
 	if err == nil {
 		leader, err = leader.barrier(ctx)
 	}
 	if err != nil {
-		return 0, err
+		return none, err
 	}
-	return leader.applied(), nil
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	later, err := leader.again(ctx) // one reply's figures are not read together
+	return adoption.Reach{Index: fleet.Index(later.GetRaftIndex()), Revision: fleet.Revision(leader.Header.Revision)}, err
+}
+
+// mayTakeWrites reports whether a cluster that answers is not seen to be fenced. One that is fenced can log nobody in.
+func mayTakeWrites(ctx context.Context, s adoption.Source, id uint64) bool {
+	o := newOldCluster(s, id)
+	defer o.close()
+	listed, err := o.membersWithNoQuorum(ctx)
+	return isDenial(err) || err == nil && !adoption.Fenced(listed)
 }

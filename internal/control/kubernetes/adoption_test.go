@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,12 +23,17 @@ type adopting struct {
 	shop
 	mu   sync.Mutex
 	kept adoption.Record
+	// refusal is the answer to a start.
+	refusal atomic.Pointer[fleet.Refusal]
 }
 
 func startAdopting(t *testing.T, policy, goal string, copied fleet.ClusterUID) *adopting {
 	a := &adopting{shop: startShop(t, map[string]any{"deletionPolicy": policy, "adopt": map[string]any{"from": []any{"http://192.0.2.1:2379"}, "goal": goal}})}
 	a.bed.See(func(view *api.Overview) { view.Clusters[0].UID = "uid-shop" })
 	api.StartAdoption.Handle(a.bed.Mux, func(context.Context, api.AdoptRequest) (none rpc.None, _ error) {
+		if refusal := a.refusal.Load(); refusal != nil {
+			return none, refusal
+		}
 		a.change(func(r *adoption.Record) { r.UID, r.Stage = copied, adoption.Copying })
 		return none, nil
 	})
@@ -154,15 +160,25 @@ func TestALostFleetsClusterIsNotAdoptedAgain(t *testing.T) {
 	require.True(t, s.bed.Record("lost").Inherited)
 }
 
-// The stand-in takes no start for a repeat, and nor do operators that have forgotten the source in a rebuild.
-func TestOnlyTheSameManifestTakesAnAdoptedClusterOverUnasked(t *testing.T) {
-	for from, want := range map[string]adoption.Stage{"http://192.0.2.1:2379": adoption.Adopted, "http://192.0.2.2:2379": adoption.Copying} {
+func TestOnlyTheSameManifestTakesAnAdoptedClusterOver(t *testing.T) {
+	forgotten, unfenced := fleet.Refuse(fleet.NotFound, "shop exists"), fleet.Refuse(fleet.Invalid, "that etcd is not fenced")
+	for name, c := range map[string]struct {
+		from    string
+		refusal *fleet.Refusal
+		taken   bool
+	}{
+		"after a rebuild":            {"http://192.0.2.1:2379", forgotten, true},
+		"from another address":       {"http://192.0.2.2:2379", forgotten, false},
+		"an etcd takes writes there": {"http://192.0.2.1:2379", unfenced, false},
+	} {
 		a := startAdopting(t, "Retain", goalCutover, "uid-shop")
 		a.change(func(r *adoption.Record) { r.Stage = adoption.Adopted })
+		a.refusal.Store(c.refusal)
 		a.work()
 		a.delete()
-		a.add(resourceOf("shop", map[string]any{"adopt": map[string]any{"from": []any{from}, "goal": goalCutover}}))
+		a.add(resourceOf("shop", map[string]any{"adopt": map[string]any{"from": []any{c.from}, "goal": goalCutover}}))
 		a.work()
-		require.Equal(t, want, a.object().stage(), from)
+		require.Equal(t, c.taken, a.object().stage() == adoption.Adopted, name)
+		require.Equal(t, c.taken, a.object().Status.Adoption.Refusal == "", name)
 	}
 }

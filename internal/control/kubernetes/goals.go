@@ -117,6 +117,7 @@ func (c *Controller) startAdoption(ctx context.Context, cluster *EtcdCluster, wa
 	if err != nil {
 		return none, err
 	}
+	adopted := false // from this object's address
 	switch {
 	case was.UID == "" && cluster.ownUID() == "":
 		if inherited, err := c.isInherited(ctx, spec); err != nil {
@@ -129,15 +130,20 @@ func (c *Controller) startAdoption(ctx context.Context, cluster *EtcdCluster, wa
 			return none, cmp.Or[error](err, fleet.Refuse(fleet.Busy, "an adoption of this name is under way, and its copy has yet to be made"))
 		}
 	case was.Stage == adoption.Adopted:
-		if record, err := c.record(ctx, spec.Name); err != nil {
+		record, err := c.record(ctx, spec.Name)
+		if err != nil {
 			return none, err
-		} else if record.UID == was.UID && !record.Deleting && sameSource(record.Spec, spec) {
+		}
+		if adopted = record.UID == was.UID && !record.Deleting && sameSource(record.Spec, spec); adopted && cluster.holds(was) {
 			return was, nil
 		}
 	}
 	source, err := c.sourceOf(ctx, cluster)
 	if err == nil {
 		_, err = access.ChangeIf(ctx, c.fleet, api.StartAdoption, api.AdoptRequest{Spec: spec, Source: source}, func() error { return c.checkUnchanged(ctx, cluster) })
+		if adopted && fleet.ReasonOf(err) == fleet.NotFound { // no etcd takes writes there, but a rebuild has made the operators forget the address
+			return was, nil
+		}
 	}
 	if err != nil {
 		return none, err

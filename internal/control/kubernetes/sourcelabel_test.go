@@ -21,11 +21,12 @@ func TestAnAdoptedObjectWithManyLabelsIsMadeAgainAfterARebuild(t *testing.T) {
 		}
 		a := startAdopting(t, "Retain", goalCutover, "uid-shop")
 		a.change(func(r *adoption.Record) { r.Stage = adoption.Adopted })
+		a.refusal.Store(fleet.Refuse(fleet.NotFound, "shop exists"))
 		a.respec(func(s *ClusterSpec) { s.Labels = labels })
 		a.delete()
 		a.add(resourceOf("shop", map[string]any{"labels": spec, "adopt": map[string]any{"from": []any{"http://192.0.2.1:2379"}, "goal": goalCutover}}))
 		if a.work(); a.object().stage() != adoption.Adopted {
-			return errors.New("it asks for a new adoption")
+			return errors.New("it is refused as a new adoption")
 		}
 		return nil
 	}

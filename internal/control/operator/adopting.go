@@ -19,7 +19,7 @@ func (o *Operator) mountAdopter(mux *http.ServeMux, people *admin.Server) *adopt
 	}
 	a.Mount(mux)
 	o.adopter.Store(a)
-	people.NoteCutover = a.RecallCutover
+	people.NoteCutover, people.RefuseCopy = a.RecallCutover, a.RefuseCopy
 	backUp := people.BackUp
 	people.BackUp = func(ctx context.Context, req api.BackUpRequest) (fleet.Backup, error) {
 		if !req.KeepAll { // the last one before a deletion only keeps what that destroys

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"requorum/internal/core/fleet"
 )
@@ -60,6 +61,19 @@ const seatNames = SeatPrefix + "%d-%s"
 
 // SeatName is given to a seat before it votes. So the old cluster itself says which votes are this adoption's, even if the record is lost.
 func (r Record) SeatName(rank int) string { return fmt.Sprintf(seatNames, rank, r.UID) }
+
+// Fenced reports whether the seats of any adoption have half of a cluster's votes.
+func Fenced(listed []Member) bool {
+	balance := 0
+	for _, m := range (Membership{Real: listed}).Voters() {
+		if strings.HasPrefix(m.Name, SeatPrefix) {
+			balance++
+		} else {
+			balance--
+		}
+	}
+	return balance >= 0
+}
 
 // Voters returns the real members that vote.
 func (m Membership) Voters() []Member {

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -39,4 +40,18 @@ func (a *agent) pushRevoked(member string) {
 	if _, err := api.PushRevoked.Call(ctx, a.members, member, a.creds.Revoked()); err != nil {
 		slog.Warn("a member has yet to hear who was revoked", "address", member, "err", err)
 	}
+}
+
+// unsavedRevoked returns those that a member which starts would not find in the file.
+func (a *agent) unsavedRevoked() pki.Revoked {
+	known := a.creds.Revoked()
+	if len(known) == 0 {
+		return nil
+	}
+	saved, _ := a.Credentials.Revoked() // then none is
+	slices.Sort(saved)
+	return slices.DeleteFunc(slices.Clone(known), func(one string) bool {
+		_, found := slices.BinarySearch(saved, one)
+		return found
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os/exec"
+	"strings"
 	"time"
 
 	"requorum/internal/core/evidence"
@@ -79,7 +80,7 @@ func (a *agent) start(s *slot, permit message.Permit) (*process, error) {
 	config := member.Config{
 		Volume: s.dir, Identity: permit.Identity, Starts: m.Starts, Address: v.address, Stable: v.stable,
 		Machine: a.machine, Tuning: permit.Tuning.Fresh(), Promises: a.promisePath(s.id),
-		Mirrored: permit.Floor.Merge(a.floors.member(permit.Identity)).Commit.Index,
+		Mirrored: permit.Floor.Merge(a.floors.member(permit.Identity)).Commit.Index, Revoked: strings.Join(a.unsavedRevoked(), "\n"),
 	}
 	if config.Credentials, err = a.memberCredentials(a.life, s.id, false); err == nil {
 		if err = etcddir.Flush(volume.DataDir(s.dir)); err == nil {

@@ -4,6 +4,7 @@ package member
 import (
 	"os"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -34,10 +35,15 @@ type Config struct {
 	Unbounded bool
 	// Mirrored is the entry of its floor, which each of its mirrors has held.
 	Mirrored fleet.Index
+	// Revoked are those that its agent could not add to the file in Credentials, one to a line.
+	Revoked string
 }
 
-// mirroredVariable passes Mirrored. In a rollback an agent starts an earlier release's program, which would refuse a flag.
-const mirroredVariable = "REQUORUM_MEMBER_MIRRORED"
+// These pass Mirrored and Revoked. In a rollback an agent starts an earlier release's program, which would refuse a flag.
+const mirroredVariable, revokedVariable = "REQUORUM_MEMBER_MIRRORED", "REQUORUM_MEMBER_REVOKED"
+
+// maxRevokedBytes is within Linux's limit for one variable. A longer list reaches a member with its agent's next lease.
+const maxRevokedBytes = 64 << 10
 
 // Args returns the arguments of the member's process, after the name of the binary.
 func (c Config) Args() []string {
@@ -56,14 +62,19 @@ func (c Config) Args() []string {
 
 // Env returns what to add to the environment of the member's process.
 func (c Config) Env() []string {
+	revoked := c.Revoked
+	if len(revoked) > maxRevokedBytes || strings.Contains(revoked, "\x00") { // or no member would start
+		revoked = ""
+	}
 	// The Go runtime sizes itself before main runs. The member takes more cores when it needs them.
-	return []string{"GOMAXPROCS=1", mirroredVariable + "=" + strconv.FormatUint(uint64(c.Mirrored), 10)}
+	return []string{"GOMAXPROCS=1", mirroredVariable + "=" + strconv.FormatUint(uint64(c.Mirrored), 10), revokedVariable + "=" + revoked}
 }
 
 // Bind declares the flags that Args writes, and reads what Env does.
 func (c *Config) Bind(f *pflag.FlagSet) {
 	mirrored, _ := strconv.ParseUint(os.Getenv(mirroredVariable), 10, 64) // an earlier agent sets none
 	c.Mirrored = fleet.Index(mirrored)
+	c.Revoked = os.Getenv(revokedVariable)
 	f.StringVar(&c.Volume, "volume", "", "the volume's directory")
 	f.StringVar((*string)(&c.Identity.UID), "uid", "", "the cluster's UID")
 	f.StringVar((*string)(&c.Identity.Volume), "name", "", "the volume's ID")

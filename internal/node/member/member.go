@@ -142,6 +142,7 @@ func open(c Config) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
+	creds.TurnAway(pki.ParseRevoked(c.Revoked))
 	if want := c.holder(pki.Member); creds.Identity != want {
 		return nil, fleet.Refuse(fleet.Denied, "the certificate in %s is for %s, not %s", c.Credentials, creds.Identity, want)
 	}

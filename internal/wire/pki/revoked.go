@@ -36,6 +36,11 @@ func FetchedBy(id fleet.ID, admin string) Identity {
 // Revoked lists the identities that are shut out for good, as strings.
 type Revoked []string
 
+// ParseRevoked reads a list that has one to a line.
+func ParseRevoked(text string) Revoked {
+	return strings.FieldsFunc(text, func(r rune) bool { return r == '\n' })
+}
+
 // Has ignores letter case, since a person types the names.
 func (r Revoked) Has(identity string) bool {
 	return slices.ContainsFunc(r, func(revoked string) bool { return strings.EqualFold(revoked, identity) })
@@ -68,7 +73,7 @@ func (d Dir) Revoked() (Revoked, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' }), err
+	return ParseRevoked(string(text)), err
 }
 
 func (d Dir) hasList() bool {

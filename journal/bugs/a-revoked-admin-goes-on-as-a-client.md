@@ -18,6 +18,6 @@ The mark is a hash of the fleet and the name, in the form of a key's name. So th
 
 **Cost.** `env` reads the ledger once more, and writes it once a day for each cluster and admin. A script that revokes an admin may now see exit 3.
 
-**Left open.** A certificate of an earlier release has no mark, and nothing else tells who holds it. The last of those ends 90 days after the upgrade.
+**Left open.** A certificate of an earlier release has no mark, and nothing else tells who holds it. The last of those ends 90 days after the upgrade. `pki` `TestAClientsCertificateOfAnEarlierReleaseGoesWithItsAdmin` is the expected failure.
 
 **Tests.** `cli` `TestARevokedAdminCannotGoOnAsAClient` failed without the mark. `ledger` `TestARebuiltLedgerDoesNotClaimToListAllThatAnAdminFetched`.

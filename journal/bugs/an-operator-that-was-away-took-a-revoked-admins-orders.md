@@ -14,6 +14,6 @@ A ledger may be waiting for its store, so a claim can't depend on it. With no le
 
 **Cost.** Each such call takes one more read of the ledger. With no ledger, `token` and the `join` of a gateway fail. So does `store claim`, unless most operators answer and run this release. The ledger must then be rebuilt first.
 
-**Left open.** `ledger rebuild` must work at one operator, so it goes by that one's list and by the machines in reach. If all of those missed the revocation, nothing there knows of it. A member whose agent is dead is told only while `revoke` runs.
+**Left open.** `ledger rebuild` must work at one operator, so it goes by that one's list and by the machines in reach. If all of those missed the revocation, nothing there knows of it: it sees the same as in a fleet that has lost the rest for good. `ledger` `TestAnAdminCannotRebuildWhereNobodyHasHeardOfTheirRevocation` is the expected failure. A member whose agent is dead is told only while `revoke` runs.
 
 **Tests.** `admin` `TestAnOperatorThatIsCutOffGivesNoAccessAndTakesNoOrder` and `TestAMemberWhoseAgentIsDeadIsToldOfARevocation` failed without the fixes, as did the case above. `ledger` `TestWithNoLedgerMostOperatorsMustSayThatAPersonIsNotRevoked`.

@@ -18,3 +18,14 @@ which has noted it on disk, and which gives it every floor that it has heard.
 With no ledger, a keeper does not trim if its member's agent is dead, or is of release ddde32ba while the others are newer. Agents that share a host name can't be told apart.
 
 **Why it was undone.** Floors are what shows that a disk has undone a write. Withholding them from a new member's agent widens that window, for as long as no operator is in reach. A lost write is worse than two numbers that the fleet's own agents can read. A fix must learn of a new member from the membership, and not from an operator.
+
+**Two more designs,** which were read against the code and not built:
+
+| design | why not |
+| --- | --- |
+| Go by the hosts in the local member's membership | A member that is down has not seen the newcomer join, and its floor is the one that most needs a copy |
+| The caller signs with its own member's key, which takes no operator | An agent of ddde32ba or fa634de9 signs nothing, and any agent can call as one. To refuse those is the same loss of floors, throughout an upgrade. A keeper has no such key either |
+
+The second becomes possible once no fleet can have agents of those releases.
+
+**Test.** `agent` `TestOnlyAClustersOwnAgentsHearItsFloors` is an expected failure.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -110,4 +112,28 @@ func TestWithNoLedgerMostOperatorsMustSayThatAPersonIsNotRevoked(t *testing.T) {
 		require.NoError(c, b.stores[0].askOthers(t.Context(), ada))
 		require.Equal(c, fleet.Denied, fleet.ReasonOf(b.stores[0].askOthers(t.Context(), eve)))
 	}, 2*time.Minute, 50*time.Millisecond)
+}
+
+func TestAnAdminCannotRebuildWhereNobodyHasHeardOfTheirRevocation(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	b.configs[0].Scheduler, b.configs[0].Lease = onlyMachines{}, time.Second
+	b.start(0, 1, 2)
+	b.ready(0, 1, 2)
+	b.stop(0)
+	require.EventuallyWithT(t, func(c *assert.CollectT) { // the leader may have been op0
+		require.NoError(c, b.stores[1].UpdateSettings(t.Context(), func(s *fleet.Settings) { s.Revoked = []string{"admin/eve"} }))
+	}, 2*time.Minute, 50*time.Millisecond)
+	b.stop(1, 2)
+	b.start(0)
+	eve := Remote{rpc.NewClient(b.credentials(pki.Admin, "eve"), pki.Operator), []string{b.configs[0].Peers["op0"]}}
+	var result error
+	require.EventuallyWithT(t, func(c *assert.CollectT) { // op0 may be slow to answer
+		_, err := eve.Rebuild(t.Context(), RebuildRequest{Reason: "mine", ConfirmedStopped: true})
+		if fleet.ReasonOf(err) != fleet.Denied {
+			require.NoError(c, err)
+			result = errors.New("a revoked admin rebuilt the ledger")
+		}
+	}, 2*time.Minute, 50*time.Millisecond)
+	known.Bug{Name: "a revoked admin rebuilds where nobody has heard", Symptom: "rebuilt the ledger"}.Always(t, result)
 }

@@ -136,6 +136,20 @@ func TestAnEarlierReleasesBackupInAnotherFolderIsNotOpened(t *testing.T) {
 	known.Bug{Name: "an old backup opens in any folder", Symptom: "read the bank's"}.Always(t, result)
 }
 
+func TestAMachineCannotDeleteAnotherClustersBackup(t *testing.T) {
+	key, err := age.GenerateX25519Identity()
+	require.NoError(t, err)
+	operator, agentOf := keyed(t, key)
+	bank := Cluster{"bank", "u"}
+	b := putAt(t, agentOf(bank), bank, 1, 1, []byte("secret"))
+	_ = agentOf(Cluster{"shop", "u"}).Delete(t.Context(), b) // the list shows how it went
+	var result error
+	if len(listed(t, operator, bank)) == 0 {
+		result = errors.New("the shop's machine deleted the bank's backup")
+	}
+	known.Bug{Name: "a machine's credential reaches every backup", Symptom: "deleted the bank's"}.Always(t, result)
+}
+
 func TestAnAgentUsesItsOwnKeyFileWhileTheOperatorsHaveNone(t *testing.T) {
 	key, err := age.GenerateX25519Identity()
 	require.NoError(t, err)

@@ -3,12 +3,15 @@ package pki
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"requorum/internal/lab/known"
 )
 
 func leafOf(t *testing.T) func(Signed, error) *x509.Certificate {
@@ -78,4 +81,14 @@ func TestOnlyAnAdminsCertificateStopsRenewingItselfAfterAYear(t *testing.T) {
 		require.WithinDuration(t, time.Now().Add(66*24*time.Hour), cert.NotAfter, 25*time.Hour)
 		require.ErrorContains(t, err, "requorum credentials dana --role admin")
 	}
+}
+
+func TestAClientsCertificateOfAnEarlierReleaseGoesWithItsAdmin(t *testing.T) {
+	key, authority := newKeyAndAuthority(t)
+	unmarked := leafOf(t)(authority.Sign(key, TenantOf("shop", "uid"))) // as release fa634de9 gave it to dana
+	var result error
+	if (Revoked{"admin/dana", FetchedBy(authority.Fleet(), "dana").String()}).Check(unmarked) == nil {
+		result = errors.New("the client's certificate is still accepted")
+	}
+	known.Bug{Name: "a-revoked-admin-goes-on-as-a-client", Symptom: "still accepted"}.Always(t, result)
 }

@@ -26,7 +26,7 @@ func revokeCommand(g *globals) *cobra.Command {
 	var withClients bool
 	cmd := &cobra.Command{
 		Use: "revoke (ROLE/NAME [--with-clients] | --certificate FILE)", Short: "Shut a person, a gateway or a cluster's client out, for good",
-		Long: "Refuse every certificate of admin/NAME, provisioner/NAME, viewer/NAME or platform/NAME,\nand the tokens that such an admin made.\n" +
+		Long: "Refuse every certificate of admin/NAME, provisioner/NAME, viewer/NAME or platform/NAME,\nwith such an admin's tokens and viewer's certificate.\n" +
 			"The name can't be used again. Or refuse a client's certificate, and every other for the same key: `requorum env`\n" +
 			"then makes a new key. Every part in reach refuses at once, and the rest when they next hear from an operator.\n\n" +
 			"If an admin has fetched clients' certificates that still work, it revokes the admin, lists those clusters and exits 3.\n" +

@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -62,4 +63,15 @@ func TestARevokedAdminCannotGoOnAsAClient(t *testing.T) {
 	stored, err := o.Backups.RevokedClients(t.Context(), o.Authority.Fleet())
 	require.NoError(t, err)
 	require.Error(t, pki.Revoked(stored).Check(hers), "the successor of a lost site would take it")
+}
+
+func TestARevokedFounderCannotGoOnAsAViewer(t *testing.T) {
+	o, dir := newOnCall(t), t.TempDir()
+	require.NoError(t, access.Write(dir, []string{o.Address}, o.Authority, "eve")) // as `init` does
+	o.revoke("admin/eve")
+	viewer, err := access.OpenViewer(dir)
+	require.NoError(t, err)
+	defer viewer.Close()
+	_, err = viewer.Overview(t.Context())
+	require.ErrorContains(t, err, "viewer/eve was revoked")
 }

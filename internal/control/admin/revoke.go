@@ -44,7 +44,9 @@ func (s *Server) revoke(ctx context.Context, id pki.Identity, withClients bool) 
 	case pki.Revoked(revoked).Has(rpc.Caller(ctx).String()):
 		return cut, fleet.Refuse(fleet.Invalid, "you are %s, and might leave the fleet with no admin: have another revoke you", id)
 	case id.Role == pki.Admin:
-		revoked = append(revoked, pki.Identity{Role: pki.Joining, Name: id.Name}.String()) // their tokens
+		for _, role := range []pki.Role{pki.Joining, pki.Viewer} { // their tokens, and the second certificate that a fleet's founder gets
+			revoked = append(revoked, pki.Identity{Role: role, Name: id.Name}.String())
+		}
 		clusters, whole, err := s.Store.FetchedBy(ctx, id.Name, s.Authority.Life)
 		if err != nil {
 			return cut, err

@@ -17,7 +17,8 @@ func (p *planner) committed() fleet.Floor {
 		}
 	}
 	if p.Cluster.Dispute != "" { // the copies share their log, and any one may have a wrong revision
-		if known.Revision = 0; len(revisions) > 1 {
+		known.Revision = 0
+		if len(revisions) > 1 {
 			known.Revision = slices.Min(revisions)
 		}
 	}

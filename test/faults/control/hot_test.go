@@ -18,6 +18,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
 	"requorum/internal/lab/drill"
 	"requorum/internal/lab/drill/traffic"
 	"requorum/internal/lab/sim"
@@ -34,7 +35,8 @@ fleet: {rebalance: false, world: {volumes: zonal}, topology: {machinesPerRack: 3
 groups: [%s]`, strings.NewReplacer("THREE", "layout: [z0, z0, z1]", "FIVE", "members: 5, layout: [z0, z0, z0, z1, z2]").Replace(clusters), groups)
 }
 
-// mirrored waits until a cluster is whole, and has the mirrors that it should have and no others.
+// mirrored waits until a cluster is whole, and has the mirrors that it should have and no others. Its result leaves out
+// an old copy's tail that the evidence of a cold recovery does not rule out, which is kept for good.
 func (s *stage) mirrored(name fleet.ClusterName) (r fleet.Cluster) {
 	s.Helper()
 	s.eventually(func() error {
@@ -44,11 +46,14 @@ func (s *stage) mirrored(name fleet.ClusterName) (r fleet.Cluster) {
 		}
 		r = s.record(name)
 		row := status.Clusters[slices.IndexFunc(status.Clusters, func(row message.Summary) bool { return row.Name == name })]
-		// A cold recovery keeps an old copy's tail for good.
-		live := slices.DeleteFunc(slices.Clone(r.Mirrors), func(m fleet.Mirror) bool {
-			return m.Keep && m.Bypassed != nil && !m.Unsalvaged()
+		history, err := access.Read(s.ctx, s.Admin, api.GetHistory, name)
+		if err != nil {
+			return err
+		}
+		r.Mirrors = slices.DeleteFunc(r.Mirrors, func(m fleet.Mirror) bool {
+			return m.Keep && m.WasNeeded() && !m.Unsalvaged() && !plan.RulesOutTails(r.UID, m.Of.Generation(), history.Certificates)
 		})
-		if inForce := len(r.InForce(r.Generation)); inForce == 0 || inForce != len(live) || row.MirrorsDue || len(row.Exposed) > 0 {
+		if inForce := len(r.InForce(r.Generation)); inForce == 0 || inForce != len(r.Mirrors) || row.MirrorsDue || len(row.Exposed) > 0 {
 			return fmt.Errorf("%s has the mirrors %+v, and is exposed to %v", name, r.Mirrors, row.Exposed)
 		}
 		return s.isWhole(name)

@@ -3,6 +3,7 @@ package admin_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -122,17 +123,19 @@ func TestRevokeSaysIfTheStoreHasNotSavedAClientsKey(t *testing.T) {
 func TestAnOperatorThatIsCutOffGivesNoAccessAndTakesNoOrder(t *testing.T) {
 	t.Parallel()
 	bed := admintest.Start(t)
-	listen := func() net.Listener {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+	// On a host of its own, no other test's socket takes the ledger's port while that is free.
+	host := fmt.Sprintf("127.%d.%d.%d", 200+rand.N(50), rand.N(256), 1+rand.N(254))
+	listen := func(host string) net.Listener {
+		l, err := net.Listen("tcp", host+":0")
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = l.Close() })
 		return l
 	}
-	creds, own := bed.Credentials(pki.Operator, "op0"), listen()
+	creds, own := bed.Credentials(pki.Operator, "op0"), listen(host)
 	require.NoError(t, creds.Revoke(nil), "its list is from before it was cut off")
 	config := ledger.Config{Dir: filepath.Join(t.TempDir(), "ledger"), Credentials: creds, Peers: map[fleet.OperatorID]string{}}
-	for name, l := range map[fleet.OperatorID]net.Listener{"op0": own, "op1": listen(), "op2": listen()} { // the others never answer
-		config.Peers[name] = fmt.Sprint("127.0.0.1:", l.Addr().(*net.TCPAddr).Port-1)
+	for name, l := range map[fleet.OperatorID]net.Listener{"op0": own, "op1": listen(host), "op2": listen(host)} { // the others never answer
+		config.Peers[name] = fmt.Sprint(host, ":", l.Addr().(*net.TCPAddr).Port-1)
 	}
 	require.NoError(t, ledger.Create(config.Dir, "op0", config.Peers))
 	require.NoError(t, own.Close())
@@ -140,7 +143,7 @@ func TestAnOperatorThatIsCutOffGivesNoAccessAndTakesNoOrder(t *testing.T) {
 	require.NoError(t, err)
 	defer store.Close()
 
-	mux, l := http.NewServeMux(), listen()
+	mux, l := http.NewServeMux(), listen("127.0.0.1")
 	api.ClaimStore.Handle(mux, func(context.Context, string) (none rpc.None, _ error) { return none, nil })
 	hosts.IssueToken.Handle(mux, func(context.Context, hosts.TokenRequest) (none hosts.Token, _ error) { return none, nil })
 	hosts.Enrol.Handle(mux, func(context.Context, hosts.Enrolment) (none hosts.Enrolled, _ error) { return none, nil })

@@ -95,7 +95,7 @@ func (o *Operator) compareOneWithStore(ctx context.Context, name fleet.ClusterNa
 		return err
 	case r.BehindStore():
 		if o.pauseOf(r.Cluster) != nil || !r.LiftIfStoreEnds(end) {
-			return nil
+			return o.noteBehind(ctx, r.Cluster)
 		}
 		return o.putCompared(ctx, r, end)
 	case end.Index == 0 || end.Term.Generation() > plan.LastStoredGeneration:
@@ -136,11 +136,19 @@ func (o *Operator) putCompared(ctx context.Context, r ledger.Record, end fleet.P
 	if !o.ownsStore(ctx) { // a copy that has claimed it meanwhile must not stop the original
 		return errUnowned
 	}
-	_, err := o.store.Put(ctx, r, nil)
-	if err == nil {
-		slog.Warn("a cluster was compared with the backup store", "cluster", r.Spec.Name, "stored", end, "blocked", r.BehindStore())
+	if _, err := o.store.Put(ctx, r, nil); err != nil {
+		return err
 	}
-	return err
+	slog.Warn("a cluster was compared with the backup store", "cluster", r.Spec.Name, "stored", end, "blocked", r.BehindStore())
+	return o.noteBehind(ctx, r.Cluster)
+}
+
+// noteBehind keeps a block in the store too, for a ledger that has to be rebuilt.
+func (o *Operator) noteBehind(ctx context.Context, c fleet.Cluster) error {
+	if !c.BehindStore() {
+		return nil
+	}
+	return o.backups.NoteBehind(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, c.Opened, c.Unproved.Reach)
 }
 
 // lacks reports whether a cluster's leader does not go on from an entry that the store had before this call. It fails if it can't tell.

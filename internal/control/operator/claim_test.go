@@ -16,6 +16,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/known"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -83,6 +84,13 @@ func TestAClusterIsBlockedThoughItsRecordChangesWhileItIsCompared(t *testing.T) 
 	})
 	require.NoError(t, o.compareOneWithStore(t.Context(), "a"))
 	require.True(t, o.bed.Record("a").BehindStore())
+
+	for installation, want := range map[string]map[fleet.Generation]fleet.Position{"copy": {1: takenEnd}, "original": nil} {
+		o.backups.WriteAs("any", installation)
+		held, err := o.backups.Holdings(t.Context(), "a")
+		require.NoError(t, err)
+		require.Equal(t, want, held[0].Behind, "what a rebuild by the %s finds", installation)
+	}
 }
 
 func TestAClaimAsksAgainUntilItHasAnAnswer(t *testing.T) {
@@ -120,4 +128,15 @@ func TestAClaimNamesWhatItCouldNotCompareOrBlock(t *testing.T) {
 	leads.Store(true)
 	require.NoError(t, o.change(t.Context(), func(c *fleet.Cluster) { c.Pause = &fleet.Pause{Until: time.Now().Add(time.Hour)} }))
 	require.ErrorIs(t, o.compareAllWithStore(t.Context(), 0), errPausedBehind)
+}
+
+func TestAClaimShutsAClusterThatItCannotCompare(t *testing.T) {
+	t.Parallel()
+	o := takeOver(t)
+	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (none message.MemberState, _ error) { return none, nil })
+	result := o.compareAllWithStore(t.Context(), 0)
+	if o.bed.Record("a").Phase != fleet.Open {
+		result = nil
+	}
+	known.Bug{Name: "an-uncompared-copy-is-not-shut", Symptom: errLeaderless.Error()}.Always(t, result)
 }

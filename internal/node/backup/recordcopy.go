@@ -68,6 +68,8 @@ type Holding struct {
 	History fleet.Revision
 	// Deleting is set if the store shows an order to delete it, and Copy does not.
 	Deleting bool
+	// Behind has what NoteBehind was given by this installation.
+	Behind map[fleet.Generation]fleet.Position
 	// unread is the highest index among the snapshots of a deleted cluster, if Newest could not be read.
 	unread fleet.Index
 }
@@ -103,10 +105,11 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 	}
 	var all []Holding
 	for _, c := range archived {
-		all = append(all, Holding{Cluster: c, LeaseBound: objects.leaseBound(c)})
+		all = append(all, Holding{Cluster: c, LeaseBound: objects.leaseBound(c), Behind: s.behind(ctx, c, objects)})
 	}
 	for _, uid := range uids {
 		h := Holding{Cluster: Cluster{name, uid}, LeaseBound: objects.leaseBound(Cluster{name, uid})}
+		h.Behind = s.behind(ctx, h.Cluster, objects)
 		if h.Copy, err = s.lastCopy(ctx, h.Cluster, objects); err != nil {
 			return nil, err
 		}

@@ -46,3 +46,13 @@ func TestARebuildOpensNoClusterThatLacksTheStoresLastEntry(t *testing.T) {
 		})
 	}
 }
+
+func TestARebuildFromNothingFindsTheBlockInTheStore(t *testing.T) {
+	end := fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: 900}
+	found := Findings{Volumes: whole(1, 3), Stored: []Stored{{UID: uid, Behind: map[fleet.Generation]fleet.Position{1: end}}}}
+	c := with(fleet.Cluster{}, found)
+	require.True(t, c.BehindStore())
+	require.Equal(t, end, c.Unproved.Reach)
+	found.Volumes = whole(2, 3)
+	require.Nil(t, with(fleet.Cluster{}, found).Unproved, "a person has chosen since")
+}

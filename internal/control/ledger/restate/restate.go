@@ -79,6 +79,8 @@ type Stored struct {
 	EndDoubted bool
 	// Deleting is set if the store shows an order to delete it, and Copy does not.
 	Deleting bool
+	// Behind has the entry that each generation was blocked for lacking.
+	Behind map[fleet.Generation]fleet.Position
 }
 
 // Record returns what the ledger should say of a cluster, or false if there is no such cluster. left is
@@ -88,12 +90,23 @@ func Record(left fleet.RecordCopy, found Findings) (fleet.Cluster, bool) {
 	r := read(left, found)
 	c, exists := r.restate(found)
 	c = r.withLapse(c)
-	if was := left.Record; was.BehindStore() && was.UID == c.UID && c.Unproved == nil && c.Opened == was.Opened {
-		c.BlockBehindStore(was.Unproved.Reach)
+	if end, behind := found.behindStore(left.Record, c); behind && c.Unproved == nil && !c.Deleting {
+		c.BlockBehindStore(end)
 	} else if c.Unproved == nil && !c.Deleting && c.Dispute == "" && r.lacksStoresEnd() {
 		c.BlockBehindStore(r.end)
 	}
 	return c, exists
+}
+
+// behindStore returns the entry that a cluster's last generation was blocked for lacking, by its old record or by the store.
+func (f Findings) behindStore(was, c fleet.Cluster) (end fleet.Position, behind bool) {
+	if was.BehindStore() && was.UID == c.UID && was.Opened == c.Opened {
+		return was.Unproved.Reach, true
+	}
+	if i := slices.IndexFunc(f.Stored, func(s Stored) bool { return s.UID == c.UID }); i >= 0 {
+		end, behind = f.Stored[i].Behind[c.Opened]
+	}
+	return end, behind
 }
 
 func (r reading) restate(found Findings) (fleet.Cluster, bool) {

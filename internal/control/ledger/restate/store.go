@@ -77,7 +77,7 @@ func (s Surveyor) readStore(ctx context.Context, all map[fleet.ClusterName]Findi
 
 // readStored adds the archive to what a listing found.
 func (s Surveyor) readStored(ctx context.Context, h backup.Holding) (stored Stored, err error) {
-	stored = Stored{UID: h.UID, Copy: h.Copy, Newest: h.Newest, History: h.History, Deleting: h.Deleting}
+	stored = Stored{UID: h.UID, Copy: h.Copy, Newest: h.Newest, History: h.History, Deleting: h.Deleting, Behind: h.Behind}
 	// The snapshots of a deleted cluster, or of another fleet's, need not be readable.
 	if stored.Archived, err = s.Backups.ArchivedBeyond(ctx, h); err != nil || h.Copy != nil && (h.Copy.Record.Deleting || h.Copy.Fleet != s.Fleet) {
 		return stored, err

@@ -181,7 +181,12 @@ func (o *Operator) archiveTail(ctx context.Context, c fleet.Cluster, last fleet.
 	if err != nil || len(ways) == 0 {
 		return err
 	}
-	err = errTailUnread
+	return o.fillTail(ctx, c, ways)
+}
+
+// fillTail fails unless some copy takes the archive all of one of the ways.
+func (o *Operator) fillTail(ctx context.Context, c fleet.Cluster, ways []fleet.ArchiveGap) error {
+	err := errTailUnread
 	for _, tail := range ways {
 		for _, from := range o.unasked(&c, mending{gaps: ways}) {
 			left, failed := o.fillFrom(ctx, c.UID, from, []fleet.ArchiveGap{tail})

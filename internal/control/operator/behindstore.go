@@ -94,8 +94,8 @@ func (o *Operator) compareOneWithStore(ctx context.Context, name fleet.ClusterNa
 	case err != nil:
 		return err
 	case r.BehindStore():
-		if o.pauseOf(r.Cluster) != nil || !r.LiftIfStoreEnds(end) {
-			return o.noteBehind(ctx, r.Cluster)
+		if blocked := r.Cluster; o.pauseOf(blocked) != nil || !r.LiftIfStoreEnds(end) || !o.goesOnFromWhatIsLeft(ctx, blocked) {
+			return o.noteBehind(ctx, blocked)
 		}
 		return o.putCompared(ctx, r, end)
 	case end.Index == 0 || end.Term.Generation() > plan.LastStoredGeneration:
@@ -107,6 +107,25 @@ func (o *Operator) compareOneWithStore(ctx context.Context, name fleet.ClusterNa
 		return err
 	}
 	return o.blockBehindStore(ctx, r.Cluster, end)
+}
+
+// goesOnFromWhatIsLeft reports whether a blocked cluster has all that the store still shows, in damaged objects too.
+// A sealed copy proves that by taking the archive on from there.
+func (o *Operator) goesOnFromWhatIsLeft(ctx context.Context, c fleet.Cluster) bool {
+	stored, b := backup.Cluster{Name: c.Spec.Name, UID: c.UID}, c.Blocked
+	left, err := o.backups.Ending(ctx, backup.Account{Cluster: stored})
+	switch {
+	case err != nil:
+		return false
+	case left.Last.Index == 0:
+		return true
+	case b == nil || b.Source == "" || !o.backups.NeverDoubted(ctx, stored):
+		return false
+	case left.Last == b.Guaranteed:
+		return true
+	}
+	ways, _ := o.backups.Tails(ctx, stored, b.Guaranteed, fleet.Moment{Revision: b.GuaranteedRevision, Time: time.Now()}) // with none, it stays blocked
+	return o.fillTail(ctx, c, slices.DeleteFunc(ways, func(way fleet.ArchiveGap) bool { return way.After != left.Last })) == nil
 }
 
 func servesOwnHistory(c fleet.Cluster) bool {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -139,4 +141,28 @@ func TestAClaimShutsAClusterThatItCannotCompare(t *testing.T) {
 		result = nil
 	}
 	known.Bug{Name: "an-uncompared-copy-is-not-shut", Symptom: errLeaderless.Error()}.Always(t, result)
+}
+
+func TestABlockStandsWhileTheStoreShowsAnythingThatTheClusterMayLack(t *testing.T) {
+	t.Parallel()
+	o := takeOver(t)
+	later := backup.Segment{After: takenEnd, Last: fleet.Position{Term: takenEnd.Term, Index: 60}, Revision: 12, At: time.Now()}
+	require.NoError(t, o.backups.PutSegment(t.Context(), takenCluster, &later, backup.Contents{}))
+	require.NoError(t, o.change(t.Context(), func(c *fleet.Cluster) { c.BlockBehindStore(later.Last) }))
+	segments, err := filepath.Glob(filepath.Join(o.bed.BackupDir, "~log", "a", "u", "*.gz"))
+	require.NoError(t, err)
+	blocked := func() bool {
+		require.NoError(t, o.compareOneWithStore(t.Context(), "a"))
+		return o.bed.Record("a").BehindStore()
+	}
+
+	require.NoError(t, os.Remove(segments[0]))
+	require.NoError(t, os.WriteFile(segments[1]+".damaged", nil, 0o600))
+	require.True(t, blocked(), "its only segment is damaged")
+	earlier := backup.Segment{Last: takenEnd, Revision: 9, At: time.Now()}
+	require.NoError(t, o.backups.PutSegment(t.Context(), takenCluster, &earlier, backup.Contents{}))
+	require.NoError(t, os.Remove(segments[1]))
+	require.True(t, blocked(), "only the last has gone")
+	require.NoError(t, os.RemoveAll(filepath.Dir(segments[0])))
+	require.False(t, blocked())
 }

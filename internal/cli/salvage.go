@@ -105,7 +105,7 @@ func salvage(cmd *cobra.Command, client *access.Client, name fleet.ClusterName, 
 			}
 			incomplete, after = errors.Join(incomplete, inexact(k, gap)), k.Last
 		}
-		incomplete = errors.Join(incomplete, disputed(given))
+		incomplete = errors.Join(incomplete, disputed(given), leftInStore(name, given))
 		if short := shortfall(givenUpBy(override, kept), v, m); short != nil {
 			incomplete = errors.Join(incomplete, short, salvageRemnants(cmd, client, given, later(v.Holds, m.Last)))
 		}
@@ -172,6 +172,15 @@ func salvageRemnants(cmd *cobra.Command, client *access.Client, given []api.Kept
 		gaps, after = errors.Join(gaps, inexact(k, gap)), gap.Last
 	}
 	return gaps
+}
+
+// leftInStore says that an override gave up the store's history, whose writes no volume has, or is nil.
+func leftInStore(name fleet.ClusterName, given []api.KeptVolume) error {
+	if !slices.ContainsFunc(given, func(k api.KeptVolume) bool { return k.LeftInStore }) {
+		return nil
+	}
+	return fleet.Refuse(fleet.Diverged, "the backup store had another history, whose writes are on no volume. "+
+		"While `requorum backups %s` lists revisions from before generation %d, a restore of the last with --as has them", name, given[0].Override)
 }
 
 // disputed says that no log shows what was lost with copies that applied it differently, or is nil.

@@ -64,8 +64,10 @@ func (u user) saveCopy(dir string) (putBack func()) {
 	}
 }
 
-func (h smallHosts) members() *clientv3.Client {
-	tenant := report[access.Tenant](h.t, h.user, "env", "shop")
+func (h smallHosts) members() *clientv3.Client { return h.membersOf("shop") }
+
+func (h smallHosts) membersOf(cluster string) *clientv3.Client {
+	tenant := report[access.Tenant](h.t, h.user, "env", cluster)
 	config, err := tenant.TLS()
 	require.NoError(h.t, err)
 	etcd, err := clientv3.New(clientv3.Config{Endpoints: tenant.Members, TLS: config, Logger: zap.NewNop()})

@@ -2,6 +2,8 @@ package acceptance
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +15,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/access"
 )
@@ -100,4 +103,42 @@ func TestACopyThatClaimsTheStoreWaitsForAChoiceOfHistory(t *testing.T) {
 			h.run("backup", "shop")
 		})
 	}
+}
+
+func TestAnOverrideOfACopyLeavesTheOtherHistoryInTheStore(t *testing.T) {
+	t.Parallel()
+	h := onSmallHosts(t, 11000)
+	h.create()
+	h.awaitArchived(h.put(h.members(), "early"))
+	h.run("backup", "shop")
+	var theirs int64
+	h.putBackAfter(func() { theirs = h.put(h.members(), "original"); h.awaitArchived(theirs) })()
+	h.turnOn(h.machines...)
+	h.stop[h.operator] = h.serve(h.operator, "--installation", "copy", "--lease", "2s")
+	h.await(message.Healthy, 1)
+	h.put(h.members(), "copy")
+	h.eventually(func(t *assert.CollectT) { h.mustRun(t, "store", "claim") })
+	h.await(message.Blocked, 1)
+	h.keepShop()
+	h.await(message.Healthy, 2)
+	h.eventually(func(t *assert.CollectT) {
+		out, err := h.try("salvage", "shop")
+		require.Error(t, err)
+		require.Contains(t, out, "the backup store had another history")
+	})
+
+	var result error
+	if _, refused := h.try("restore", "shop", "--to-revision", fmt.Sprint(theirs), "--as", "earlier"); refused == nil {
+		etcd := h.membersOf("earlier")
+		h.eventually(func(c *assert.CollectT) {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			got, err := etcd.Get(ctx, "original")
+			require.NoError(c, err)
+			if got.Count > 0 {
+				result = errors.New("a revision that the kept cluster had used has the other history's keys")
+			}
+		})
+	}
+	known.Bug{Name: "a-restore-gives-the-history-that-a-copy-gave-up", Symptom: "the other history's keys"}.Sometimes(t, result)
 }

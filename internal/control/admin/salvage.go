@@ -149,6 +149,9 @@ func (s *Server) examine(ctx context.Context, history api.History, r fleet.Retir
 		return k
 	}
 	k.Override, k.Disputed, k.request = loss.Override, loss.Disputed, api.SalvageRequest{Loss: loss}
+	k.LeftInStore = slices.ContainsFunc(history.Certificates, func(c fleet.Certificate) bool {
+		return c.Generation == loss.Override && c.Override != nil && c.Override.Block.Cause == fleet.Behind && c.Origin.Backup == nil
+	})
 	machine, err := s.reach(ctx, ref, world)
 	var t fleet.Testimony
 	if err == nil {

@@ -59,6 +59,8 @@ type KeptVolume struct {
 	Needed bool `json:"needed,omitempty"`
 	// Disputed is as in fleet.Loss.
 	Disputed bool `json:"disputed,omitempty"`
+	// LeftInStore is set if the override gave up another history, which only the backup store has.
+	LeftInStore bool `json:"leftInStore,omitempty"`
 	// Source is set for the data that the override was built on, which is listed only if it is needed.
 	Source bool `json:"source,omitempty"`
 	// Problem is why it can't be read, or can only in part.

@@ -14,7 +14,7 @@
 
 **Options that lost.** The copy could judge rights at no cost, but it lags, and is no longer fed after an abort. A linearizable question would hang behind the fence, and with it the stream's last report of progress.
 
-**Cost,** until the cutover. Each message of events takes one more round trip to the old cluster, and a lock or campaign one more read. `TimeToLive` writes a few empty entries to the old log. A stream whose token has run out ends at its next event, and its client must log in again.
+**Cost,** until the cutover. Each message of events takes one more round trip to the old cluster, and a lock or campaign one more read. `TimeToLive` writes a few empty entries to the old log. A stream whose token has run out ends at its next event, and its client must log in again ([since mended](a-relayed-watch-died-with-its-token.md)).
 
 **What remains.** A member that crashes can't move a watch on, as after the cutover. An old leader that has lost its quorum renews leases until it notices, and one of two calls under one lease can still delete the other's key when it is cancelled. Both are as at the old address.
 

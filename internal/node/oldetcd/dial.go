@@ -41,13 +41,20 @@ func TLS(k adoption.Keys) (*tls.Config, error) {
 // Dial returns a client of those endpoints at which the cluster of that ID answers, or with zero of all.
 // With a user it logs in first, which needs a quorum.
 func Dial(s adoption.Source, id uint64) (*clientv3.Client, error) {
-	if id == 0 {
-		return dial(s)
-	}
-	return dial(s, only(id, s)...)
+	return dialCluster(s, id, usualTries)
 }
 
-func dial(s adoption.Source, options ...grpc.DialOption) (*clientv3.Client, error) {
+// usualTries leaves it to etcd's client how often a call is made.
+const usualTries = 0
+
+func dialCluster(s adoption.Source, id uint64, tries uint) (*clientv3.Client, error) {
+	if id == 0 {
+		return dial(s, tries)
+	}
+	return dial(s, tries, only(id, s)...)
+}
+
+func dial(s adoption.Source, tries uint, options ...grpc.DialOption) (*clientv3.Client, error) {
 	config, err := TLS(s.Client)
 	if err != nil {
 		return nil, err
@@ -55,7 +62,7 @@ func dial(s adoption.Source, options ...grpc.DialOption) (*clientv3.Client, erro
 	if !strings.HasPrefix(s.Endpoints[0], "https:") {
 		config = nil
 	}
-	return Connect(clientv3.Config{Endpoints: s.Endpoints, TLS: config, Username: s.User, Password: s.Password}, options...)
+	return Connect(clientv3.Config{Endpoints: s.Endpoints, TLS: config, Username: s.User, Password: s.Password, MaxUnaryRetries: tries}, options...)
 }
 
 // Connect returns a client that notices a dead member, and soon finds one that is back.

@@ -17,7 +17,7 @@ import (
 
 // Identify returns the ID of the cluster at a client URL.
 func Identify(ctx context.Context, url string, keys adoption.Keys, options ...grpc.DialOption) (uint64, error) {
-	client, err := dial(adoption.Source{Endpoints: []string{url}, Client: keys}, options...)
+	client, err := dial(adoption.Source{Endpoints: []string{url}, Client: keys}, usualTries, options...)
 	if err != nil {
 		return 0, err
 	}

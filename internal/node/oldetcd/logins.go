@@ -83,6 +83,7 @@ type target struct {
 	id      uint64
 	life    context.Context
 	logins  *logins
+	last    lastUsers
 	mu      sync.Mutex
 	clients map[string]*clientv3.Client
 }
@@ -102,7 +103,11 @@ func (t *target) client(user string) (*clientv3.Client, error) {
 	if keys, found := t.logins.of(user); found {
 		s.Client.Cert, s.Client.Key = keys.Cert, keys.Key
 	}
-	client, err := Dial(s, t.id)
+	tries := uint(usualTries)
+	if user == nobody { // etcd's client would offer a caller's void token again and again, for seconds
+		tries = 1
+	}
+	client, err := dialCluster(s, t.id, tries)
 	if err != nil {
 		return nil, err
 	}

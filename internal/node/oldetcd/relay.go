@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/pkg/v3/notify"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -49,6 +50,7 @@ type Relay struct {
 
 	trueProgress atomic.Bool
 	logins       logins
+	overtaken    overtaken
 
 	mu     sync.Mutex
 	to     *target
@@ -92,7 +94,7 @@ func (r *Relay) Point(s adoption.Source, id uint64, trueProgress bool) (inUse bo
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.to == nil || r.to.id != id || !reflect.DeepEqual(r.to.Source, s) {
-		r.to = &target{Source: s, id: id, life: r.shut, logins: &r.logins}
+		r.to = &target{Source: s, id: id, life: r.shut, logins: &r.logins, last: lastUsers{asking: semaphore.NewWeighted(1)}}
 		r.changed.Notify()
 	}
 	return r.active[single]+r.active[stream] > 0 || time.Since(r.used) < adoption.UsedFor

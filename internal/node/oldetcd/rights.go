@@ -2,10 +2,12 @@ package oldetcd
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -60,14 +62,26 @@ func spansOf(messages []proto.Message) (spans map[span]bool, latest fleet.Revisi
 }
 
 // checkRights ends a stream before it sends a key that its user may no longer read. Stock etcd asks only when a watch is created.
-// The copy can't judge that, since it may lag.
-func checkRights(ctx context.Context, conn *grpc.ClientConn, messages []proto.Message) error {
+// The copy can't judge that, since it may lag. If the stream's token has run out, stood says whether its rights did until a revision.
+func checkRights(ctx context.Context, conn *grpc.ClientConn, messages []proto.Message, stood func(fleet.Revision) bool) error {
 	spans, latest := spansOf(messages)
-	all, ctx := errgroup.WithContext(ctx)
+	all, each := errgroup.WithContext(ctx)
 	for want := range spans {
-		all.Go(func() error { return want.check(ctx, conn, latest) })
+		all.Go(func() error { return want.check(each, conn, latest) })
 	}
-	return all.Wait()
+	switch err := all.Wait(); {
+	case err == nil, errors.Is(rpctypes.Error(err), rpctypes.ErrInvalidAuthToken) && stood(latest):
+		return nil
+	case ctx.Err() != nil:
+		return status.FromContextError(ctx.Err()).Err()
+	default:
+		return loginChanged(err)
+	}
+}
+
+// loginChanged makes etcd's clients log in and create their watches again, each of which is judged afresh.
+func loginChanged(refusal error) error {
+	return status.Errorf(codes.Unavailable, "requorum: this stream's login or permissions have changed: %s", status.Convert(refusal).Message())
 }
 
 // check asks any old member that has applied a revision, and so every change of rights before it. That needs no quorum, so the fence holds no event back.
@@ -93,8 +107,7 @@ func (s span) ask(ctx context.Context, conn *grpc.ClientConn, at fleet.Revision,
 	case err == nil:
 		return fleet.Revision(reply.GetHeader().GetRevision()) >= at, nil
 	case ctx.Err() == nil && code != codes.Unavailable && code != codes.DeadlineExceeded:
-		// etcd's clients then log in and create their watches again, each of which is judged afresh.
-		return false, status.Errorf(codes.Unavailable, "requorum: this stream's login or permissions have changed: %s", status.Convert(err).Message())
+		return false, err
 	}
 	return false, nil
 }

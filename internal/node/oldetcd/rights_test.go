@@ -72,7 +72,7 @@ func TestOneCheckOfRightsCoversEachMessageAndNoMore(t *testing.T) {
 	asRoot, asApp := withUsers(t, direct)
 	succeeds(t)(direct.RoleGrantPermission(asRoot, "app", "web/", "web0", clientv3.PermissionType(clientv3.PermRead)))
 	check := func(ctx context.Context, messages ...proto.Message) codes.Code {
-		return status.Code(checkRights(ctx, direct.ActiveConnection(), messages))
+		return status.Code(checkRights(ctx, direct.ActiveConnection(), messages, nil))
 	}
 	require.Equal(t, codes.OK, check(asApp, event(0, "app/a", 1), event(1, "web/a", 1), event(0, "app/b", 1)))
 	require.Equal(t, codes.Unavailable, check(asApp, event(0, "app/a", 1), event(1, "secret", 1), event(0, "app/b", 1)))

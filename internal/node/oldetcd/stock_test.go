@@ -43,10 +43,12 @@ func relayToStock(t *testing.T) (*Relay, *clientv3.Client) {
 }
 
 // streamsOf returns a connection whose streams a relay passes on.
-func streamsOf(t *testing.T, r *Relay) *grpc.ClientConn {
+func streamsOf(t *testing.T, r *Relay) *grpc.ClientConn { return partingStreamsOf(t, r, nil) }
+
+func partingStreamsOf(t *testing.T, r *Relay, part func(func())) *grpc.ClientConn {
 	member := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, s grpc.ServerStream) error {
 		method, _ := grpc.MethodFromServerStream(s)
-		return r.Stream(t.Context(), s, method, nil)
+		return r.Stream(t.Context(), s, method, part)
 	}))
 	conn, err := grpc.NewClient(serve(t, member), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)

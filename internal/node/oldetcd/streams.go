@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -23,19 +24,25 @@ import (
 // first calls part, which may ask the old member for their progress. That needs no quorum.
 func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method string, part func(askProgress func())) error {
 	requests := make(chan any)
-	lastWords := func() {
-		if part == nil || !r.trueProgress.Load() {
+	askProgress := func() {
+		if !r.trueProgress.Load() {
 			return
 		}
-		part(func() {
-			select {
-			case requests <- &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}:
-			default: // it is asked again
-			}
-		})
+		select {
+		case requests <- &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}:
+		default: // it is asked again
+		}
 	}
 	ctx, end := context.WithCancel(client.Context())
 	defer end()
+	staying, hurry := context.WithCancel(ctx)
+	defer hurry()
+	lastWords := func() {
+		hurry() // a question that needs a quorum would hang behind the fence, and hold the progress back
+		if part != nil && r.trueProgress.Load() {
+			part(askProgress)
+		}
+	}
 	defer context.AfterFunc(leaving, func() {
 		lastWords()
 		end()
@@ -46,6 +53,10 @@ func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method
 		if unasked {
 			ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
 		}
+		var users usersRevision
+		if _, hasToken := withoutToken(ctx); hasToken && outlivesToken(method) {
+			users, _ = to.askUsers(ctx)
+		}
 		old, err := to.openStream(ctx, conn, method)
 		if err != nil {
 			return err
@@ -53,12 +64,26 @@ func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method
 		go sendRequests(ctx, old, requests)
 		watches := freshWatches{after: map[int64]fleet.Revision{}}
 		go readRequests(ctx, client, method, requests, func(create *pb.WatchCreateRequest) { watches.ask(ctx, to, conn, create) })
-		return sendReplies(ctx, client, conn, readAhead(ctx, func() (proto.Message, error) { return readReply(old, method, to.id, &watches) }))
+		replies := readAhead(ctx, func() (proto.Message, error) { return readReply(old, method, to.id, &watches) })
+		refused, err := sendReplies(ctx, client, replies, func(arrived []proto.Message) error {
+			if err := r.overtaken.check(client.Context(), arrived, time.Now()); err != nil {
+				return err
+			}
+			return checkRights(ctx, conn, arrived, func(at fleet.Revision) bool { return to.usersStood(staying, users, at) })
+		})
+		if refused != nil && part != nil {
+			withhold(refused, replies).part(ctx, client, part, askProgress, end)
+		}
+		return err
 	})
 	if unasked && errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader) { // after which etcd's client would not resume
 		return status.Error(codes.Unavailable, "requorum: this stream's member of the old cluster has no quorum")
 	}
 	return err
+}
+
+func outlivesToken(method string) bool {
+	return method == pb.Watch_Watch_FullMethodName || method == v3electionpb.Election_Observe_FullMethodName
 }
 
 // readReply returns the next that is meant for the client.
@@ -82,23 +107,29 @@ func readReply(old grpc.ClientStream, method string, cluster uint64, watches *fr
 	}
 }
 
-func sendReplies(ctx context.Context, client grpc.ServerStream, conn *grpc.ClientConn, replies *backlog) error {
+// sendReplies returns those that check refused, unless they follow a fragment. A client would take any response for the rest of that.
+func sendReplies(ctx context.Context, client grpc.ServerStream, replies *backlog, check func([]proto.Message) error) (refused []proto.Message, _ error) {
+	var fragment bool
 	for {
 		arrived, err := replies.take()
 		if errors.Is(err, io.EOF) {
-			return nil
+			return nil, nil
 		} else if err != nil {
-			return err
+			return nil, err
 		}
-		if err := checkRights(ctx, conn, arrived); err != nil {
-			return err
+		if err := check(arrived); err != nil && fragment {
+			return nil, err
+		} else if err != nil {
+			return arrived, err
 		}
 		for _, reply := range arrived {
 			if ctx.Err() != nil { // a cutover does not wait for the backlog
-				return status.FromContextError(ctx.Err()).Err()
+				return nil, status.FromContextError(ctx.Err()).Err()
 			} else if err := client.SendMsg(reply); err != nil {
-				return err
+				return nil, err
 			}
+			news, _ := reply.(*pb.WatchResponse)
+			fragment = news.GetFragment()
 		}
 	}
 }

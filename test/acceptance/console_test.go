@@ -108,7 +108,10 @@ func TestTheConsoleAgreesWithTheCommands(t *testing.T) {
 		require.Contains(t, page, plan.Options[1].Loses)
 	})
 	b.awaitText("requorum plan shop --dir " + u.dir)
-	b.await(`(card => card.getBoundingClientRect().top < innerHeight / 2 && card.scrollWidth <= card.clientWidth)(document.querySelector('#cluster'))`)
+	const inView = `(card => card.getBoundingClientRect().top < innerHeight / 2 && card.scrollWidth <= card.clientWidth)(document.querySelector('#cluster'))`
+	b.await(inView)
+	b.do(chromedp.Evaluate[chromedp.Void](`scrollTo(0, 0); document.querySelector('#map a').click()`))
+	b.await(inView)
 
 	u.run("pause", "--fleet", "--for", "72h", "--reason", "a move")
 	b.awaitText(report[api.Status](t, u, "status").Pause.Until.UTC().Format(time.DateOnly))

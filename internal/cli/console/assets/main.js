@@ -77,7 +77,10 @@ async function refreshCluster() {
     showCluster(explanation);
     reveal(name);
   } catch (error) {
-    if (name === chosen()) showNoCluster(`${name} can't be read: ${error.message}`);
+    if (name !== chosen()) return;
+    const unmoved = scrollY === revealedAt;
+    showNoCluster(`${name} can't be read: ${error.message}`);
+    if (unmoved) revealedAt = scrollY; // a shorter page moves by itself
   }
 }
 
@@ -112,6 +115,12 @@ byId('filter').addEventListener('input', redrawMap);
 byId('filter').addEventListener('keydown', (event) => {
   const first = event.key === 'Enter' && search(clusters, byId('filter').value)[0];
   if (first) location.hash = address(first.name);
+});
+// A link to the cluster that is chosen already changes no address.
+addEventListener('click', (event) => {
+  if (!chosen() || event.target.closest('a')?.hash !== address(chosen())) return;
+  revealed = undefined;
+  reveal(chosen());
 });
 addEventListener('hashchange', () => {
   takeTokenFromLink();

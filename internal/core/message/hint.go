@@ -48,7 +48,7 @@ type VolumeHint struct {
 	// OutFrom and OutTo are the latest time that no member served on the volume, by the agent's clock.
 	OutFrom Stamp `json:"outFrom,omitempty"`
 	OutTo   Stamp `json:"outTo,omitempty"`
-	// Found is set if the member did not come back at OutTo, but was serving when a new agent first saw it.
+	// Found is set if the member did not come back at OutTo, but was serving when a new agent first saw it, or just before.
 	Found bool `json:"found,omitempty"`
 	// Tight and Bloated are as in MemberState.
 	Tight   bool `json:"tight,omitempty"`

@@ -36,7 +36,7 @@ func recordsOutages(t *testing.T, want int, stories ...string) error {
 			}
 			require.NoError(t, file.save(map[fleet.VolumeID]time.Time{id: s.last}, now))
 		}
-		hint := message.VolumeHint{Volume: id, Serving: true, Found: s.found()}
+		hint := message.VolumeHint{Volume: id, Serving: true, Found: s.found}
 		hint.OutFrom, hint.OutTo = s.latestBreak(true)
 		c.Members = append(c.Members, fleet.Member{Volume: hint.Volume, Role: fleet.Voter})
 		seen[hint.Volume] = detect.Sighting{Known: true, VolumeHint: hint}
@@ -67,6 +67,7 @@ func TestAgentsThatRestartBesideServingMembersMakeNoOutage(t *testing.T) {
 	const away, serves, restarts, unwatched = "ss............ss", "ssssssssssssssss", "sssssssssssxssss", "ssxxxxxxxxxxxxss"
 	require.NoError(t, recordsOutages(t, 0, away, serves, restarts))
 	require.NoError(t, recordsOutages(t, 0, away, restarts, restarts))
+	require.NoError(t, recordsOutages(t, 0, away, "ssssssssssssssXs", restarts), "nor does a quick restart of a machine")
 	require.NoError(t, recordsOutages(t, 0, unwatched, unwatched, unwatched))
 	require.NoError(t, recordsOutages(t, 1, away, away, unwatched), "an agent that was away hides nothing")
 }

@@ -81,6 +81,6 @@ func (a *agent) hint(s *slot) api.VolumeHint {
 	h.ArchiveOff = a.ArchiveEvery <= 0 || a.BackupURL == ""
 	h.Exited = s.crashes > 0 && (s.proc == nil || !s.proc.state.Booted)
 	h.OutFrom, h.OutTo = s.service.latestBreak(h.Serving && !h.Alarm)
-	h.Found = h.OutTo != 0 && s.service.found()
+	h.Found = h.OutTo != 0 && s.service.found
 	return h
 }

@@ -21,6 +21,8 @@ type service struct {
 	refuses bool
 	// adopted is set if its member outlived the last agent, and missed once it has been seen not to serve.
 	adopted, missed bool
+	// found is set if the latest break is only the time before this agent, and the member did not come back from one at its end.
+	found bool
 }
 
 func (s *service) adopt() { s.adopted = true }
@@ -31,9 +33,6 @@ func (s *service) recall(last time.Time) {
 		s.last = last
 	}
 }
-
-// found reports whether its latest break is only the time before this agent, which found the member serving.
-func (s *service) found() bool { return s.adopted && !s.missed && s.from == 0 && s.to != 0 }
 
 // see takes a member's state, and the one before it. It serves nobody while it is barred, or applies nothing of what is committed.
 func (s *service) see(self fleet.MemberID, old, state message.MemberState, now time.Time) {
@@ -48,9 +47,9 @@ func (s *service) see(self fleet.MemberID, old, state message.MemberState, now t
 
 func (s *service) served(now time.Time) {
 	if now.Sub(s.last) >= leastBreak {
-		s.from, s.to = api.StampOf(s.last), api.StampOf(now)
+		s.from, s.to, s.found = api.StampOf(s.last), api.StampOf(now), s.last.IsZero() && s.adopted && !s.missed
 	} else if s.to == 0 { // its machine restarted quickly
-		s.to = api.StampOf(now)
+		s.to, s.found = api.StampOf(now), true
 	}
 	if now.After(s.last) {
 		s.last = now

@@ -8,6 +8,4 @@
 
 **Fix.** A new object always asks. The label counts only if the operators answer `not-found`, which says that the cluster was cut over and that no etcd takes writes at that address. An object that holds the adoption already does not ask.
 
-**Cost.** A new object needs its Secret again.
-
 **Tests.** `kubernetes` `TestOnlyTheSameManifestTakesAnAdoptedClusterOver`, `adopter` `TestAStartWhoseAddressWasForgottenIsToldThatItMayBeARepeat`, and the tester's case. The first replaces a test that required the controller not to ask.

@@ -77,6 +77,15 @@ func TestAStartWhoseAddressWasForgottenIsToldThatItMayBeARepeat(t *testing.T) {
 	require.Equal(t, fleet.NotFound, fleet.ReasonOf(err), err)
 }
 
+func TestAPortThatWantsKeysMayBeAnotherEtcds(t *testing.T) {
+	l := listen(t)
+	defer l.Close()
+	source := adoption.Source{Endpoints: []string{fmt.Sprint("https://", l.Addr())}}
+	patiently(t, func(c *assert.CollectT) { require.True(c, mayTakeWrites(t.Context(), source, 0)) })
+	source.User = "root"
+	require.False(t, mayTakeWrites(t.Context(), source, 0), "with credentials, no etcd has answered")
+}
+
 // followerOf has revision 50 at entry 100.
 func followerOf(t *testing.T, old adoption.Reach) shop {
 	r := adoption.Record{Stage: adoption.Following, Source: idle{Reach: old, names: []string{"old"}}.serve(t), OldID: 1}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -221,8 +222,23 @@ func (o *oldCluster) committed(ctx context.Context) (none adoption.Reach, _ erro
 
 // mayTakeWrites reports whether a cluster that answers is not seen to be fenced. One that is fenced can log nobody in.
 func mayTakeWrites(ctx context.Context, s adoption.Source, id uint64) bool {
+	if id == 0 { // with no keys, one that wants them can't be identified
+		return s.Bare() && slices.ContainsFunc(s.Endpoints, func(url string) bool { return listensWithTLS(ctx, url) })
+	}
 	o := newOldCluster(s, id)
 	defer o.close()
 	listed, err := o.membersWithNoQuorum(ctx)
 	return isDenial(err) || err == nil && !adoption.Fenced(listed)
+}
+
+func listensWithTLS(ctx context.Context, url string) bool {
+	address, secure := strings.CutPrefix(url, "https://")
+	if !secure {
+		return false
+	}
+	conn, err := (&net.Dialer{Timeout: callTimeout}).DialContext(ctx, "tcp", address)
+	if err == nil {
+		_ = conn.Close() // nothing was sent
+	}
+	return err == nil
 }

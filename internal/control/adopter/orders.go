@@ -110,9 +110,9 @@ func (a *Adopter) start(ctx context.Context, req api.AdoptRequest) (none rpc.Non
 	case was.Stage == adoption.Aborting && was.Rebuilt() && id == was.OldID:
 		return a.resupply(ctx, was.Record, req.Source)
 	case c.UID == "" || c.Deleting || c.UID == was.UID && (was.Stage.Undecided() || was.Stage.GivenUp()):
-	case c.UID == was.UID && id != 0 && mayTakeWrites(ctx, req.Source, id): // a restored cluster has the same ID
+	case c.UID == was.UID && mayTakeWrites(ctx, req.Source, id): // a restored cluster has the same ID
 		return none, fleet.Refuse(fleet.Invalid, "%s exists, and a cluster can be adopted only under a new name. "+
-			"It was cut over, but the etcd at %s is not fenced, and may have writes that %[1]s lacks", name, req.Source.Endpoints[0])
+			"It was cut over, but the etcd at %s is not seen to be fenced, and may have writes that %[1]s lacks", name, req.Source.Endpoints[0])
 	case c.UID == was.UID && slices.Contains(was.Source.Endpoints, req.Source.Endpoints[0]) && (id == 0 || id == was.OldID):
 		return none, nil
 	default:

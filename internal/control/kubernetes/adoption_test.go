@@ -182,3 +182,14 @@ func TestOnlyTheSameManifestTakesAnAdoptedClusterOver(t *testing.T) {
 		require.Equal(t, c.taken, a.object().Status.Adoption.Refusal == "", name)
 	}
 }
+
+func TestAnAdoptedClusterIsTakenOverWithoutItsRetiredSecret(t *testing.T) {
+	a := startAdopting(t, "Retain", goalCutover, "uid-shop")
+	a.change(func(r *adoption.Record) { r.Stage = adoption.Adopted })
+	a.refusal.Store(fleet.Refuse(fleet.NotFound, "shop exists"))
+	a.work()
+	a.delete()
+	a.add(resourceOf("shop", map[string]any{"adopt": map[string]any{"from": []any{"http://192.0.2.1:2379"}, "goal": goalCutover, "secretName": "retired"}}))
+	a.work()
+	require.Equal(t, adoption.Adopted, a.object().stage())
+}

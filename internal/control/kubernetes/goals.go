@@ -9,6 +9,7 @@ import (
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/client-go/util/retry"
 	"sigs.k8s.io/controller-runtime/pkg/client"
 
@@ -139,6 +140,9 @@ func (c *Controller) startAdoption(ctx context.Context, cluster *EtcdCluster, wa
 		}
 	}
 	source, err := c.sourceOf(ctx, cluster)
+	if adopted && apierrors.IsNotFound(err) { // it was retired with the old cluster, whose address must still be looked at
+		err = nil
+	}
 	if err == nil {
 		_, err = access.ChangeIf(ctx, c.fleet, api.StartAdoption, api.AdoptRequest{Spec: spec, Source: source}, func() error { return c.checkUnchanged(ctx, cluster) })
 		if adopted && fleet.ReasonOf(err) == fleet.NotFound { // no etcd takes writes there, but a rebuild has made the operators forget the address

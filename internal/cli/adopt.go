@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -28,7 +30,7 @@ import (
 
 func init() { register(adoptCommand) }
 
-const adoptPoll, ordersAtOnce = 100 * time.Millisecond, 8
+const adoptPoll, ordersAtOnce, usualMembers = 100 * time.Millisecond, 8, 3
 
 func adoptCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
@@ -45,12 +47,14 @@ func adoptCommand(g *globals) *cobra.Command {
 type adoptOrder struct {
 	// single has the flags of a cluster that is named as an argument.
 	single fleetfile.Adoption
-	give   func(context.Context, *access.Client, fleetfile.Adoption) error
+	give   adoptStep
 	// done reports whether the order has been carried out, or why it never will be.
 	done func(api.Adoption) (bool, error)
-	tell func(io.Writer, api.Adoption)
-	file string
-	wait time.Duration
+	// check, if set, says what part of an order was left undone.
+	check adoptStep
+	tell  func(io.Writer, api.Adoption)
+	file  string
+	wait  time.Duration
 }
 
 func (o *adoptOrder) command(g *globals, cmd *cobra.Command) *cobra.Command {
@@ -62,8 +66,14 @@ func (o *adoptOrder) command(g *globals, cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		names, refused := o.giveAll(cmd.Context(), client, clusters)
+		names, refused := stepAll(cmd.Context(), client, o.give, clusters)
 		done, failed := o.await(cmd, client, names)
+		if o.check != nil {
+			_, undone := stepAll(cmd.Context(), client, o.check, slices.DeleteFunc(clusters, func(c fleetfile.Adoption) bool {
+				return !slices.ContainsFunc(done, func(a api.Adoption) bool { return a.Name == c.Spec.Name })
+			}))
+			refused = errors.Join(refused, undone)
+		}
 		if len(done) > 0 {
 			err = g.print(cmd, done, func(w io.Writer) {
 				if o.wait == 0 {
@@ -97,14 +107,16 @@ func (o *adoptOrder) clusters(args []string) ([]fleetfile.Adoption, error) {
 	return fleetfile.ParseAdoptions(o.file, text)
 }
 
-// giveAll returns the clusters whose orders are on record. One that is refused holds up no other.
-func (o *adoptOrder) giveAll(ctx context.Context, client *access.Client, clusters []fleetfile.Adoption) (names []fleet.ClusterName, failures error) {
+type adoptStep func(context.Context, *access.Client, fleetfile.Adoption) error
+
+// stepAll returns the clusters for which a step succeeded. One that is refused holds up no other.
+func stepAll(ctx context.Context, client *access.Client, step adoptStep, clusters []fleetfile.Adoption) (names []fleet.ClusterName, failures error) {
 	var mu sync.Mutex
 	var orders errgroup.Group
 	orders.SetLimit(ordersAtOnce)
 	for _, c := range clusters {
 		orders.Go(func() error {
-			err := o.give(ctx, client, c)
+			err := step(ctx, client, c)
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
@@ -149,7 +161,7 @@ func (o *adoptOrder) await(cmd *cobra.Command, client *access.Client, names []fl
 	return done, failures
 }
 
-func giveByName(m rpc.Method[fleet.ClusterName, rpc.None]) func(context.Context, *access.Client, fleetfile.Adoption) error {
+func giveByName(m rpc.Method[fleet.ClusterName, rpc.None]) adoptStep {
 	return func(ctx context.Context, client *access.Client, a fleetfile.Adoption) error {
 		_, err := access.Change(ctx, client, m, a.Spec.Name)
 		return err
@@ -179,17 +191,24 @@ func adoptStartCommand(g *globals) *cobra.Command {
 				a.Name, a.Version, a.From[0], g.command("env %s", a.Name), g.command("adopt cutover %s", a.Name))
 		},
 	}
-	o.give = func(ctx context.Context, client *access.Client, a fleetfile.Adoption) error {
+	specOf := func(a fleetfile.Adoption) (fleet.Spec, error) {
 		if quota != "" {
 			size, err := humanize.ParseBytes(quota)
 			if err != nil || size == 0 || size > 128<<30 {
-				return fleet.Refuse(fleet.Invalid, "--quota must be a size such as 32GiB, up to 128GiB, not %q", quota)
+				return a.Spec, fleet.Refuse(fleet.Invalid, "--quota must be a size such as 32GiB, up to 128GiB, not %q", quota)
 			}
 			a.Spec.Tuning.QuotaBytes = int64(size)
 		}
+		return a.Spec, nil
+	}
+	o.give = func(ctx context.Context, client *access.Client, a fleetfile.Adoption) error {
+		spec, err := specOf(a)
+		if err != nil {
+			return err
+		}
 		source, err := readSource(a.Source, filepath.Dir(o.file))
 		if err == nil {
-			_, err = access.Change(ctx, client, api.StartAdoption, api.AdoptRequest{Spec: a.Spec, Source: source})
+			_, err = access.Change(ctx, client, api.StartAdoption, api.AdoptRequest{Spec: spec, Source: source})
 		}
 		return err
 	}
@@ -202,6 +221,26 @@ func adoptStartCommand(g *globals) *cobra.Command {
 			"  requorum adopt start -f old-clusters.yaml",
 	})
 	f, s := cmd.Flags(), &o.single.Source
+	o.check = func(ctx context.Context, client *access.Client, a fleetfile.Adoption) error {
+		asked, _ := specOf(a) // give has passed it
+		if asked.Members == usualMembers && !f.Changed("members") {
+			asked.Members = 0
+		}
+		if hasSettings(fleet.Spec{Name: asked.Name}, asked) { // none is given
+			return nil
+		}
+		record, err := access.Read(ctx, client, api.GetRecord, asked.Name)
+		if fleet.ReasonOf(err) == fleet.NotFound { // the copy has yet to be made
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if hasSettings(record.Spec, asked) {
+			return nil
+		}
+		return fleet.Refuse(fleet.Mismatch, "its adoption goes on with other settings than these, since a repeat changes only addresses and credentials. "+
+			"Change the settings with `%s`", g.command("apply -f FILE"))
+	}
 	f.StringSliceVar(&s.Endpoints, "from", nil, "the old cluster's client `URL`s")
 	f.StringVar(&s.Client.CA, "cacert", "", "the `FILE` of the authority that signed its servers' certificates")
 	f.StringVar(&s.Client.Cert, "cert", "", "the `FILE` of a client certificate")
@@ -212,7 +251,7 @@ func adoptStartCommand(g *globals) *cobra.Command {
 	f.StringVar(&s.User, "user", "", "the `NAME` of a user with root's rights, if auth is on and --cert is not one's")
 	f.StringVar(&s.Password, "password-file", "", "the `FILE` that has that user's password")
 	f.StringSliceVar(&s.Logins, "logins", nil, "`FILE`s for clients that log in by certificate, each with a certificate and its key: a user's, or the clients' authority's")
-	f.IntVar(&o.single.Spec.Members, "members", 3, "3 or 5")
+	f.IntVar(&o.single.Spec.Members, "members", usualMembers, "3 or 5")
 	f.IntVar(&o.single.Spec.Priority, "priority", 0, "higher is copied and recovered first")
 	f.StringVar(&quota, "quota", "", "the `SIZE` that the database may grow to (default 16GiB)")
 	f.DurationVar(&o.single.Spec.Tuning.Compaction, "compaction", 0, "how long history is kept after the cutover (default: until the tenant compacts it)")
@@ -220,6 +259,17 @@ func adoptStartCommand(g *globals) *cobra.Command {
 		cmd.MarkFlagsMutuallyExclusive("file", name)
 	}
 	return cmd
+}
+
+// hasSettings reports whether a spec has every setting that is given in another. A layout is only for the first members.
+func hasSettings(spec, given fleet.Spec) bool {
+	given.Layout, given.Members = nil, cmp.Or(given.Members, spec.Members)
+	before, _ := json.Marshal(spec) // a spec always encodes, and leaves out what is not given
+	changes, _ := json.Marshal(given)
+	var changed fleet.Spec
+	_, _ = json.Unmarshal(before, &changed), json.Unmarshal(changes, &changed)
+	after, _ := json.Marshal(changed)
+	return bytes.Equal(before, after)
 }
 
 // readSource replaces a source's paths, which may be relative to dir, with their contents.

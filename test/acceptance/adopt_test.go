@@ -197,6 +197,7 @@ func TestAbortAndAFileOfAdoptions(t *testing.T) {
 	old, other := u.startOld(program, 3, false), u.startOld(program, 1, false)
 	m := u.follow(old)
 	u.requireExit(3, "already being adopted, as shop", "adopt", "start", "again", "--from", old.urls[0])
+	u.requireExit(3, "other settings", "adopt", "start", "shop", "--from", old.urls[0], "--quota", "2GiB")
 	u.run("adopt", "cutover", "shop", "--wait", "0")
 	old.awaitVotes(1)
 	old.kill(0) // so that the cutover can't finish first

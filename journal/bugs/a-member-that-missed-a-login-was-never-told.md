@@ -2,7 +2,7 @@
 
 **Found by** a model reader of [the fix for a roll](a-roll-revived-ended-tokens.md).
 
-**How it showed.** A member was cut off for two seconds during a login, and never learnt of that token. If the others had then restarted, its word would have ended the token, and they would have inherited that.
+**How it showed.** A member was cut off for two seconds during a login, and never learnt of that token. If the others had then restarted, its word would have ended the token, and they would have inherited that. A model tester of the clients showed the same on real processes: a member stalled for 2.5 s during a login, was then a recovery's only survivor, and refused the token. That case passes with the fix.
 
 **Cause.** A use was told once, and a failure was passed over.
 

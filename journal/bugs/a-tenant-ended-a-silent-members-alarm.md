@@ -1,17 +1,17 @@
-# A tenant ended the alarm of a silent member
+# A tenant ends the alarm of a silent member
+
+**Open.** A fix was built and undone.
 
 **Found by** the design of [the first fix](a-tenant-ended-the-alarm-that-guarded-a-disk.md), which left it open.
 
-**How it showed.** A member whose disk was short was paused, and the tenant's disarm of its alarm succeeded.
+**How it shows.** A member whose disk is short is paused, and the tenant's disarm of its alarm succeeds. The member raises the alarm again once it runs.
 
-**Cause.** Silence was taken for leave, so that a dead member's alarm for the quota could be ended.
+**Cause.** Silence is taken for leave, so that a dead member's alarm can be ended.
 
-**Fix.** The entry that raises an alarm for a disk has a mark, in a field that etcd ignores. A silent member's alarm can be ended only if it was seen to be raised without one.
+**The fix that was undone.** The entry that raised an alarm for a disk had a mark, in a field that etcd ignores. A silent member's alarm could be ended only if it was seen to be raised without one.
 
-**Not chosen.** Refusing at every silence. A cluster that has made room, and can't replace a dead voter, would stay full.
+A model tester of that fix showed a worse bug, with one ordinary fault. On three machines with no spare, a member raised the alarm and its machine died. The tenant deleted everything, and the cluster took no put for as long as it was watched. A dead member is never removed if nothing can replace it, and the marks were only in memory, so after a restart that held for the quota's alarm too.
 
-**Cost.** A dead member's alarm for its disk stands until it returns or is replaced. So does any other, at a member that has restarted since it was raised.
+**Not tried.** To let the leader end the alarm of a member that has long been silent.
 
-**What remains.** Release ddde32ba neither marks its alarms nor answers the question.
-
-**Test.** `TestATenantCannotEndTheAlarmOfAShortMemberThatIsSilent` failed without the fix.
+**Test.** `member` `TestATenantCannotEndTheAlarmOfAShortMemberThatIsSilent` is the expected failure.

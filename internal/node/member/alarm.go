@@ -20,10 +20,6 @@ func (n *node) alarmed(kind pb.AlarmType) bool {
 	return slices.ContainsFunc(n.Alarms(), func(a *pb.AlarmMember) bool { return a.Alarm == kind })
 }
 
-func (n *node) lacksSpace(id fleet.MemberID) bool {
-	return slices.ContainsFunc(n.Alarms(), func(a *pb.AlarmMember) bool { return a.Alarm == pb.AlarmType_NOSPACE && a.MemberID == uint64(id) })
-}
-
 // endsAlarmed reports whether the CORRUPT alarm will be up once a database that has applied up to an index has the rest of its log.
 func (n *node) endsAlarmed(applied uint64, entries []*raftpb.Entry) bool {
 	const alarm = 10 // a field of InternalRaftRequest

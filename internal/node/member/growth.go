@@ -2,8 +2,8 @@ package member
 
 import (
 	"context"
-	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +19,7 @@ import (
 
 const (
 	// Growth is also looked at whenever one freePart of the disk's free bytes has been written, so a burst can't outrun it.
-	// leastBulk is the least that this may be, and is used while it is stopped: a member of an earlier release lets a tenant end the alarm.
+	// leastBulk is the least that this may be, and is used while it is stopped: a tenant can end the alarm while this member is out of reach.
 	freePart, leastBulk = 32, 256 << 10
 )
 
@@ -46,12 +46,15 @@ func (m *member) checkGrowth(ctx context.Context) {
 		bulk = min(bulk, max(disk.Free/freePart, leastBulk))
 	}
 	m.log.Load().bulk.Store(bulk)
-	if forDisk, _ := m.node.causes.of(m.node.id()); !stopped || forDisk && m.node.lacksSpace(m.node.id()) {
+	own := func(a *pb.AlarmMember) bool {
+		return a.Alarm == pb.AlarmType_NOSPACE && a.MemberID == uint64(m.node.id())
+	}
+	if !stopped || slices.ContainsFunc(m.node.Alarms(), own) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	_, err := m.node.Alarm(ctx, diskAlarmOf(m.node.id()))
+	_, err := m.node.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: uint64(m.node.id()), Alarm: pb.AlarmType_NOSPACE})
 	slog.Warn("the disk is short and this database has grown, so puts are refused", "free", disk.Free, "reserve", disk.Reserve(), "err", err)
 }
 
@@ -93,7 +96,7 @@ func (m *member) answerOutOfDisk(_ context.Context, ref peerRef) (bool, error) {
 	return m.growth.stopped.Load(), nil
 }
 
-// isOutOfDisk reports whether a member keeps its alarm raised for its disk's sake. One that is silent may, unless it raised it for the quota.
+// isOutOfDisk reports whether a member says that it keeps its alarm raised for its disk's sake.
 func (m *member) isOutOfDisk(ctx context.Context, id fleet.MemberID) bool {
 	peer, found := m.node.membership().Find(id)
 	if !found || id == m.node.id() {
@@ -101,10 +104,6 @@ func (m *member) isOutOfDisk(ctx context.Context, id fleet.MemberID) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, outOfDiskWait)
 	defer cancel()
-	stopped, err := askOutOfDisk.Call(ctx, m.peers, peerAddress(peer), peerOf(m.node.identity(), id))
-	if err == nil || errors.Is(err, rpc.ErrNoSuchCall) {
-		return stopped
-	}
-	forDisk, known := m.node.causes.of(id)
-	return m.node.lacksSpace(id) && (forDisk || !known)
+	stopped, _ := askOutOfDisk.Call(ctx, m.peers, peerAddress(peer), peerOf(m.node.identity(), id)) // the alarm of one that is dead may be ended
+	return stopped
 }

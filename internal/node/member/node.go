@@ -38,7 +38,6 @@ type node struct {
 	orphans   orphans.Leases
 	bound     leaseBound
 	alarmAges alarmAges
-	causes    alarmCauses
 	// voter stays false until the server is set, so the gate asks nothing else before then.
 	voter atomic.Bool
 	// rejoined is as in gate.View.

@@ -67,7 +67,6 @@ func (n *node) start(mirrors *mirrored.Set) {
 	n.kept.Store(n.Cfg.SnapshotCatchUpEntries)
 	etcdhooks.VetEntries(n.EtcdServer, func(r *pb.InternalRaftRequest) error {
 		n.noteAttempt(r)
-		n.causes.applying(r.Alarm, n.lacksSpace)
 		if kept := n.kept.Load(); kept > n.Cfg.SnapshotCatchUpEntries {
 			n.Cfg.SnapshotCatchUpEntries = kept // which the applier reads at each compaction, with no lock
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 var errShortDisk = status.Error(codes.ResourceExhausted,
-	"requorum: that member's disk is short, or it can't be asked, so its alarm stands: delete keys and compact, and it ends by itself")
+	"requorum: that member's disk is short, so its alarm stands: delete keys and compact, and it ends by itself")
 
 // withinQuota refuses new users, roles and grants once the database is over its quota, or its share of the disk. etcd counts
 // only keys and leases. Nor may the tenant end an alarm that guards a disk, which others share.

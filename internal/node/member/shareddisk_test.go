@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/turns"
 	"requorum/internal/wire/api"
@@ -147,7 +149,11 @@ func TestATenantCannotEndTheAlarmOfAShortMemberThatIsSilent(t *testing.T) {
 		return members[0].state().NoSpace
 	}, soon, 100*time.Millisecond)
 	silent.signal(syscall.SIGSTOP)
-	require.Equal(t, codes.ResourceExhausted, status.Code(change(pb.AlarmRequest_DEACTIVATE)))
+	var result error
+	if err := change(pb.AlarmRequest_DEACTIVATE); status.Code(err) != codes.ResourceExhausted {
+		result = cmp.Or(err, errors.New("the alarm was ended"))
+	}
+	known.Bug{Name: "a-tenant-ends-a-silent-members-alarm", Symptom: "the alarm was ended"}.Always(t, result)
 
 	silent.leaveFree(1 << 40)
 	silent.signal(syscall.SIGCONT)

@@ -149,6 +149,12 @@ func (c *confirmation) choose(ctx context.Context) (int, error) {
 				c.call(ctx, &called, holder, all.Agents[holder.Machine], o, c.holders.all().shared(c.operators))
 			}
 		}
+		// A rebuilt ledger has clusters at once. If two zones died before the store was a place, it could never become one.
+		brief, cancel := context.WithTimeout(ctx, s.holderTimeout)
+		defer cancel()
+		if v.places.Since == 0 && v.history.Floor().Rebuilds() > 0 && site.Store {
+			c.call(brief, &called, place.TheStore, "", o, 0)
+		}
 		called.Wait()
 	}
 	if err := c.change(ctx, site, all.Agents); err != nil {

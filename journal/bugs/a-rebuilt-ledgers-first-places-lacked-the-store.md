@@ -1,0 +1,13 @@
+# A rebuilt ledger's first places lacked the store
+
+**Found by** a model tester, once, with no cause known. The model that fixed it showed it in 2 of 2 runs on real processes.
+
+**How it showed.** A site had one machine in each of three zones. Two of them died just after `ledger rebuild` returned, and no order was accepted in the next 80 s. Three seconds later, the same deaths stopped nothing.
+
+**Cause.** A rebuild drops the places, and the first new set has only the holders that have taken a floor. The machines were asked for that, and the store was not. It joined a second later, but a change needs two places of the old set.
+
+**Fix.** A rebuilt ledger asks the store too before it chooses, and waits for it as long as for a machine.
+
+**Cost.** A store that hangs delays a rebuild by a second. One that takes longer than that still joins late.
+
+**Test.** `ledger` `TestTheStoreIsAmongARebuiltLedgersFirstPlaces`, which fails without the fix.

@@ -12,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/control/ledger/restate"
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/backup"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/access"
 )
@@ -71,8 +73,19 @@ func TestVotersThatALaterGenerationOutranTakeNoWritesAfterARebuild(t *testing.T)
 		h.await(message.Healthy, 1)
 		h.run("restore", "shop", "--latest", "--accept-data-loss", "--reason", "it is wanted")
 		h.await(message.Healthy, 2)
-		h.put(h.members(), "later")
-		h.run("backup", "shop")
+		store, err := backup.Open(t.Context(), h.store)
+		require.NoError(t, err)
+		defer store.Close()
+		later, shop := h.members(), backup.Cluster{Name: "shop", UID: h.shopUID()}
+		h.eventually(func(t *assert.CollectT) {
+			ctx, cancel := context.WithTimeout(h.t.Context(), 5*time.Second)
+			defer cancel()
+			_, err := later.Put(ctx, "later", "") // a snapshot may have taken the last one in the archive's place
+			require.NoError(t, err)
+			archived, err := store.ArchivedBeyond(ctx, backup.Holding{Cluster: shop})
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, archived, fleet.Generation(2))
+		})
 	})
 	forgetFloor()
 	h.takeFromStore("shop")
@@ -85,7 +98,7 @@ func TestVotersThatALaterGenerationOutranTakeNoWritesAfterARebuild(t *testing.T)
 	h.rebuild()
 	h.eventually(func(t *assert.CollectT) {
 		out, _ := h.try("explain", "shop")
-		require.Contains(t, out, "generation 2")
+		require.Contains(t, out, "no volume in reach has that")
 	})
 	h.eventually(func(t *assert.CollectT) {
 		ctx, cancel := context.WithTimeout(h.t.Context(), 5*time.Second)

@@ -319,9 +319,12 @@ func (w *world) proposed(leader *process, proposal fleet.Proposal, commit fleet.
 }
 
 // deleting checks the decision to delete a volume (rules 1 and 6).
-func (w *world) deleting(c fleet.Cluster, v fleet.VolumeID, seenBlank bool) {
+func (w *world) deleting(c fleet.Cluster, v fleet.VolumeID, seenBlank, seenOwn bool) {
 	if d := w.volume(v); d != nil && d.anothers() {
-		return // the order must fail, which deleted checks
+		if !seenOwn {
+			w.breach("no order is given to destroy another cluster's data", "%s has some", d.id)
+		}
+		return // it was swapped after its agent's check, so the order must fail, which deleted checks
 	}
 	// One that in truth has no data, or only the membership of a source that never ran, may go at any time.
 	if d := w.volume(v); c.HasRetired(v) && d != nil && (d.last == nil || d.last.revision == 1 && d.manifest.Starts == 0 || d.last.Index == 0) {

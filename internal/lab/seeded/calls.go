@@ -30,7 +30,11 @@ func (k *worker) callMachine(effect reconcile.Effect) bool {
 		k.askedPromise[e.Machine] = w.now
 		callAgent(k, e.Call, e.Machine, func(m *machine, reply replier[fleet.Promise]) { reply(m.notedPromise(e.Identity), nil) })
 	case reconcile.ClearForDeletion:
+		delete(k.seenOwn, e.Volume.Volume)
 		callAgent(k, e.Call, e.Machine, func(m *machine, reply replier[reconcile.None]) {
+			if d := k.w.volume(e.Volume.Volume); d != nil && !d.anothers() {
+				k.seenOwn[d.id] = true
+			}
 			reply(reconcile.None{}, m.clearForDeletion(e.Volume))
 		})
 	case reconcile.RelayTail:
@@ -167,7 +171,8 @@ func (p *process) lookAndProve(wait time.Duration, reply replier[*message.Member
 func (k *worker) schedule(e reconcile.Schedule) {
 	w, o, call := k.w, k.o, e.Request
 	if call.Verb == scheduling.Delete {
-		w.deleting(e.Record.Cluster, call.Volume, k.seenBlank[call.Volume])
+		w.deleting(e.Record.Cluster, call.Volume, k.seenBlank[call.Volume], k.seenOwn[call.Volume])
+		delete(k.seenOwn, call.Volume)
 	}
 	w.log("%s: %s %s on %s", o.id, call.Verb, call.Volume.Short(), call.Machine)
 	w.reached("scheduled", w.volume(call.Volume), o)

@@ -47,6 +47,8 @@ type onlooker struct {
 	started map[placement]bool
 	// seenBlank says whether the last pass that ordered a volume's deletion was told that it held nothing.
 	seenBlank map[fleet.VolumeID]bool
+	// seenOwn has the volumes that had no other cluster's data when their agent checked the next order to delete them.
+	seenOwn map[fleet.VolumeID]bool
 	// sent has the requests that have gone once, and askedPromise when each machine was last asked for one.
 	sent         map[*message.TestifyRequest]bool
 	askedPromise map[fleet.MachineID]time.Duration
@@ -60,7 +62,7 @@ type issued struct {
 
 func newOnlooker() onlooker {
 	return onlooker{
-		volumes: map[*fleet.Testimony]*witnessed{}, mirrored: map[*fleet.Disk]mirrorFiles{}, seenBlank: map[fleet.VolumeID]bool{},
+		volumes: map[*fleet.Testimony]*witnessed{}, mirrored: map[*fleet.Disk]mirrorFiles{}, seenBlank: map[fleet.VolumeID]bool{}, seenOwn: map[fleet.VolumeID]bool{},
 		started: map[placement]bool{}, sent: map[*message.TestifyRequest]bool{}, askedPromise: map[fleet.MachineID]time.Duration{},
 	}
 }

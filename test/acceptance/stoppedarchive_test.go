@@ -1,11 +1,13 @@
 package acceptance
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -68,11 +70,11 @@ func TestADisputesLastWritesAreArchivedWithNoQuorum(t *testing.T) {
 	u := up(t, siteOn(store)+"mirror: none\nworld: {volumes: local}\nclusters: [{name: shop}]")
 	awaitRestored, etcd := u.writeWithoutStore(store), u.etcd()
 	alarm := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_CORRUPT, MemberID: 1}
-	go func() { // the gates may shut before it is answered
-		_, _ = pb.NewMaintenanceClient(etcd.ActiveConnection()).Alarm(t.Context(), alarm, grpc.WaitForReady(true))
-	}()
 	var record fleet.Cluster
 	u.eventually(func(t *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(u.t.Context(), 5*time.Second)
+		defer cancel()
+		_, _ = pb.NewMaintenanceClient(etcd.ActiveConnection()).Alarm(ctx, alarm, grpc.WaitForReady(true)) // the gates may shut before it is answered
 		record = report[access.Explanation](t, u, "explain", "shop").Record
 		require.NotEmpty(t, record.Dispute)
 	})

@@ -88,10 +88,8 @@ func (s *Server) aim(ctx context.Context, req message.RestoreRequest, whole bool
 		} else if err := checkReach(req, ending); err != nil {
 			return aimed, err
 		}
-		chain, aimed.To = ending.Chain, fleet.Moment{Revision: ending.Chain.Reaches().Revision}
-		if !whole && chain.Uncounted() {
-			aimed.Through, aimed.To = chain.End(), fleet.Moment{Time: chain.Reaches().Time}
-		}
+		chain = ending.Chain
+		aimed.Through, aimed.To = endOf(chain, whole)
 	} else if cmp.Or(bases...) != nil {
 		history, _ := s.Backups.History(ctx, cluster, bases...) // the agent reads it too, and says what is wrong
 		if chain, err = history.To(req.To); err != nil {
@@ -102,6 +100,18 @@ func (s *Server) aim(ctx context.Context, req message.RestoreRequest, whole bool
 		aimed.Began = &chain.Base
 	}
 	return aimed, nil
+}
+
+// endOf names the latest in a chain. Unless a leader has just stored its last segment, that may have more revisions than it says.
+func endOf(chain backup.Chain, whole bool) (through fleet.Position, to fleet.Moment) {
+	switch reached := chain.Reaches(); {
+	case whole || len(chain.Segments) == 0:
+		return through, fleet.Moment{Revision: reached.Revision}
+	case chain.Uncounted():
+		return chain.End(), fleet.Moment{Time: reached.Time}
+	default:
+		return chain.End(), fleet.Moment{Revision: reached.Revision}
+	}
 }
 
 // checkReach refuses to take less for the latest than the store shows.

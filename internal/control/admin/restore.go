@@ -295,7 +295,7 @@ func (s *Server) askToReplay(ctx context.Context, agent string, req message.Reco
 	if plain.BeginsHere, plain.Through = false, (fleet.Position{}); fleet.ReasonOf(err) != fleet.Invalid || plain == req {
 		return made, err
 	}
-	if made, err = api.Reconstruct.Call(ctx, s.Agents, agent, plain); err == nil && req.Through.Index != 0 && made.Applied != req.Through {
+	if made, err = api.Reconstruct.Call(ctx, s.Agents, agent, plain); err == nil && req.Through.Index != 0 && req.To.Revision == 0 && made.Applied != req.Through {
 		return made, fleet.Refuse(fleet.Behind, "the archive was replayed to entry %s, and not to %s: upgrade the machines, and try again", made.Applied, req.Through)
 	}
 	return made, err

@@ -13,7 +13,7 @@ type ReconstructRequest struct {
 	As fleet.ClusterName `json:"as"`
 	// Began is a base that no listing of the store shows. The operator sets it.
 	Began *fleet.Backup `json:"began,omitzero"`
-	// Through, if set, is the last entry to replay, in place of To. The operator sets it.
+	// Through, if set, is the last entry to replay, and To's revision is then the least to reach. The operator sets it.
 	Through fleet.Position `json:"through,omitzero"`
 	// BeginsHere is set if the cluster's first member is to be on this machine, which then need not download the result.
 	BeginsHere bool `json:"beginsHere,omitzero"`

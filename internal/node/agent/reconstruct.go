@@ -35,7 +35,7 @@ func (a *agent) reconstructHere(ctx context.Context, req message.ReconstructRequ
 	if err != nil {
 		return none, err
 	}
-	cluster := backup.Cluster{Name: req.Cluster, UID: req.UID}
+	cluster, least := backup.Cluster{Name: req.Cluster, UID: req.UID}, req.To.Revision
 	if req.Through != (fleet.Position{}) {
 		req.To = fleet.Moment{}
 	}
@@ -64,8 +64,8 @@ func (a *agent) reconstructHere(ctx context.Context, req message.ReconstructRequ
 		return none, err
 	}
 	made, err := store.Put(ctx, backup.Cluster{Name: req.As, UID: backup.Imported}, result, 0)
-	if err == nil && req.To.Revision != 0 && made.Revision != req.To.Revision {
-		return none, errors.Join(fmt.Errorf("the archive led to revision %d, and not to %d", made.Revision, req.To.Revision), store.Delete(ctx, made))
+	if err == nil && (made.Revision < least || req.To.Revision != 0 && made.Revision != least) {
+		return none, errors.Join(fmt.Errorf("the archive led to revision %d, and not to %d", made.Revision, least), store.Delete(ctx, made))
 	}
 	if err == nil && req.BeginsHere {
 		a.keepRestored(made, result)

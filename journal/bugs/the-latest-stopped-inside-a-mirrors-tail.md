@@ -1,0 +1,13 @@
+# The latest stopped inside a mirror's tail
+
+**Found by** a model tester of [the fix that archives such a tail](a-plan-with-no-guarantee-archived-nothing.md).
+
+**How it showed.** A cluster was blocked with one mirror left, whose entries were archived. `restore --latest --as` exited 0 without 14 acknowledged writes, which a restore to the last time did have.
+
+**Cause.** A mirror has no database, so its segment names only a revision that had been reached. The latest was replayed to the archive's last entry only if that segment named no new revision at all, and otherwise to the revision.
+
+**Fix.** It is replayed to the last entry whenever no leader has just brought the archive up to date. The revision is then only the least that the result must have.
+
+**Limit.** An agent of ddde32ba still goes by the revision. `backups` lists no revision past the one that the segment names.
+
+**Test.** `admin` `TestTheLatestOfAClusterThatIsDownIsItsArchivesLastEntry`, and the tester's case.

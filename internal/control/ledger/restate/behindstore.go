@@ -12,13 +12,12 @@ import (
 func (r reading) lacksStoresEnd() bool {
 	g := r.end.Term.Generation()
 	sound := r.countVoters(func(t fleet.Testimony) bool { return t.Fault == nil })
-	if r.end.Index == 0 || g < r.opened || g > plan.LastStoredGeneration || sound < fleet.Majority(len(r.voters())) {
+	if r.end.Index == 0 || g > plan.LastStoredGeneration || sound < fleet.Majority(len(r.voters())) {
 		return false
+	} else if r.endDoubted || g < r.opened {
+		return r.endDoubted // two copies may each have an entry of that term and index, so no position ends a doubt
 	}
-	// A log that begins after the entry can't show whose it is.
-	holds := func(d *fleet.Disk) bool {
-		return d != nil && d.Log.Holds(r.end) && (!r.endDoubted || r.end.Index >= d.Log.Base.Index)
-	}
+	holds := func(d *fleet.Disk) bool { return d != nil && d.Log.Holds(r.end) }
 	for _, t := range r.own {
 		if holds(t.Disk) {
 			return false

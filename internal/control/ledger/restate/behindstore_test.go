@@ -30,7 +30,9 @@ func TestARebuildOpensNoClusterThatLacksTheStoresLastEntry(t *testing.T) {
 		mirrors []fleet.MirrorTestimony
 		behind  bool
 	}{
-		"the logs have it":                     {stored: Stored{End: at(2, 200), EndDoubted: true}},
+		"the logs have it":                     {stored: Stored{End: at(2, 200)}},
+		"theirs may be another copy's twin":    {stored: Stored{End: at(2, 200), EndDoubted: true}, behind: true},
+		"they went on from before it":          {stored: Stored{End: at(1, 900), EndDoubted: true}, behind: true},
 		"they end before it":                   {stored: Stored{End: at(2, 201)}, behind: true},
 		"only a mirror has it":                 {stored: Stored{End: at(2, 201)}, mirrors: []fleet.MirrorTestimony{ahead}},
 		"they begin after it":                  {stored: Stored{End: at(2, 150)}},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
@@ -35,6 +36,22 @@ func (n number) unless(failed error) number {
 		n.taken = false
 	}
 	return n
+}
+
+// lastNumber is the last that was taken. Like all else that a survey has read of the store, it stands while that is away.
+type lastNumber struct {
+	mu     sync.Mutex
+	ledger fleet.Generation
+	number number
+}
+
+func (l *lastNumber) or(n number, ledger fleet.Generation) number {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if n.taken || l.ledger != ledger || !l.number.taken {
+		l.ledger, l.number = ledger, n
+	}
+	return l.number
 }
 
 // takeNumber may be repeated. A copy of the fleet that does not own the store may write nothing there, and only reads.

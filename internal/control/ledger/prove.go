@@ -210,6 +210,7 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 	if number.taken {
 		number = number.unless(s.recallBeforeProof(ctx, survey))
 	}
+	number = s.numbered.or(number, generation)
 	if err := s.Sync(ctx); err != nil {
 		return survey, nil, err
 	}

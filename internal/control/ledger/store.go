@@ -93,6 +93,7 @@ type Store struct {
 	held    *held
 	// rebuilds is how many the running ledger follows.
 	rebuilds atomic.Uint32
+	numbered lastNumber
 	// holderTimeout bounds a call to a machine that holds the ledger's floor, and storeTimeout one to the backup store.
 	holderTimeout, storeTimeout, dropAfter, history time.Duration
 	// own is this operator as a holder. Its file is beside the replica's directory, so that it stays if only that is put back.

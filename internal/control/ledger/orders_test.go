@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/adoption"
@@ -56,12 +57,23 @@ func TestARepeatedOrderIsNotAcknowledgedUntilTwoPlacesHoldTheFirst(t *testing.T)
 	dir := b.restartWithStore(t)
 	b.ready(0, 1, 2)
 	first, second := b.draw(), b.draw()
-	b.sendAway(true)
-	require.NoError(t, os.Rename(dir, dir+".away"))
+	// With no place, reads rest on every operator's word. That counts only some time after their restart.
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		b.sendAway(true)
+		require.NoError(c, os.Rename(dir, dir+".away"))
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if _, _, err := get[places](ctx, b.stores[0], placesKey); !assert.NoError(c, err) {
+			b.sendAway(false)
+			require.NoError(c, os.Rename(dir+".away", dir))
+			time.Sleep(time.Second)
+		}
+	}, patience, 10*time.Millisecond)
 
 	for _, o := range []fleet.Order{first, second} {
 		// The first try writes the pause, and a later one finds it.
-		for found := false; !found; {
+		for found, began := false, time.Now(); !found; {
+			require.Less(t, time.Since(began), 5*patience, "the ledger answers no read")
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			_, err := b.stores[0].CarryOnSettings(ctx, o, func(s *fleet.Settings) (bool, error) {
 				found = s.Pause != nil

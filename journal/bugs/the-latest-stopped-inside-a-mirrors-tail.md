@@ -8,6 +8,8 @@
 
 **Fix.** It is replayed to the last entry whenever no leader has just brought the archive up to date. The revision is then only the least that the result must have.
 
-**Limit.** An agent of ddde32ba still goes by the revision. `backups` lists no revision past the one that the segment names.
+**A second find.** At first an agent of ddde32ba, which can't be told an entry, was still given the revision, and a model tester saw it stop short in silence. It is now given the archive's last time, and the restore is refused unless that leads to the last entry.
+
+**Limit.** `backups` lists no revision past the one that the segment names.
 
 **Test.** `admin` `TestTheLatestOfAClusterThatIsDownIsItsArchivesLastEntry`, and the tester's case.

@@ -104,14 +104,10 @@ func (s *Server) aim(ctx context.Context, req message.RestoreRequest, whole bool
 
 // endOf names the latest in a chain. Unless a leader has just stored its last segment, that may have more revisions than it says.
 func endOf(chain backup.Chain, whole bool) (through fleet.Position, to fleet.Moment) {
-	switch reached := chain.Reaches(); {
-	case whole || len(chain.Segments) == 0:
-		return through, fleet.Moment{Revision: reached.Revision}
-	case chain.Uncounted():
-		return chain.End(), fleet.Moment{Time: reached.Time}
-	default:
-		return chain.End(), fleet.Moment{Revision: reached.Revision}
+	if whole || len(chain.Segments) == 0 {
+		return through, fleet.Moment{Revision: chain.Reaches().Revision}
 	}
+	return chain.End(), chain.Reaches()
 }
 
 // checkReach refuses to take less for the latest than the store shows.

@@ -294,8 +294,10 @@ func (s *Server) askToReplay(ctx context.Context, agent string, req message.Reco
 	plain := req
 	if plain.BeginsHere, plain.Through = false, (fleet.Position{}); fleet.ReasonOf(err) != fleet.Invalid || plain == req {
 		return made, err
+	} else if req.Through.Index != 0 { // only the time leads an earlier release to the last entry
+		plain.To.Revision = 0
 	}
-	if made, err = api.Reconstruct.Call(ctx, s.Agents, agent, plain); err == nil && req.Through.Index != 0 && req.To.Revision == 0 && made.Applied != req.Through {
+	if made, err = api.Reconstruct.Call(ctx, s.Agents, agent, plain); err == nil && req.Through.Index != 0 && made.Applied != req.Through {
 		return made, fleet.Refuse(fleet.Behind, "the archive was replayed to entry %s, and not to %s: upgrade the machines, and try again", made.Applied, req.Through)
 	}
 	return made, err

@@ -14,7 +14,7 @@ func (s State) MayLackDecisions() bool { return s.Unproved != nil && !s.BehindSt
 // BlockBehindStore blocks a cluster whose log does not go on from the store's last entry.
 func (c *Cluster) BlockBehindStore(end Position) {
 	c.Unproved = &Block{Plan: fmt.Sprintf("b%x", uint64(end.Index)), Cause: Behind, Reach: end, Why: fmt.Sprintf(
-		"the backup store has entry %[1]s of it, and its members do not, so it may have been copied or put back. "+
+		"the backup store has entry %[1]s of it, and its members are not known to have it, so it may have been copied or put back. "+
 			"`requorum restore %[2]s --latest` goes on from what the store has, and an override from what the members have. "+
 			"It also serves again once all that they lack is out of the store, as when %[2]s/%[3]s/ and ~log/%[2]s/%[3]s/ are moved away", end, c.Spec.Name, c.UID)}
 	c.Blocked = c.Unproved

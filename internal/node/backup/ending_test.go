@@ -21,9 +21,7 @@ func endingOf(t *testing.T, s *Store) Ending {
 func TestAnEndingShowsWhatLiesPastAGap(t *testing.T) {
 	s := open(t, t.TempDir())
 	archive(t, s, "u", at(0, 0), at(1, 10), 5)
-	require.False(t, endingOf(t, s).Chain.Uncounted())
 	archive(t, s, "u", at(1, 10), at(1, 15), 5)
-	require.True(t, endingOf(t, s).Chain.Uncounted(), "it may be the start of a backlog")
 	require.False(t, endingOf(t, s).FallsShort())
 
 	rotten := putAt(t, s, Cluster{"shop", "u"}, 1, 18, nil)

@@ -121,12 +121,6 @@ func IsBeginning(b fleet.Backup) bool {
 	return b.Became.Generation != 0 || strings.HasSuffix(b.Key, wholeSuffix)
 }
 
-// Uncounted reports whether the chain may end in revisions that no key shows. Only a backlog's last segment has its own.
-func (c Chain) Uncounted() bool {
-	n := len(c.Segments)
-	return n > 0 && c.Segments[n-1].Revision <= Chain{Base: c.Base, Segments: c.Segments[:n-1]}.Reaches().Revision
-}
-
 // Through returns the shortest chain that has an entry, cut after the segment with that.
 func (h History) Through(p fleet.Position) (Chain, error) {
 	for _, chain := range slices.Backward(h) {

@@ -33,6 +33,8 @@ type growth struct {
 	mu      sync.Mutex
 	lately  room.Growth
 	checked time.Time
+	// logEnd is the last entry that the process began with. Any of those may raise the alarm.
+	logEnd fleet.Index
 }
 
 // checkGrowth raises etcd's NOSPACE alarm if the database has taken more than its share of a short disk. watchRoom ends it.
@@ -62,6 +64,11 @@ func (m *member) judgeGrowth(disk room.Disk) (stopped bool) {
 	g := &m.growth
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.logEnd == 0 {
+		_, last, _ := m.log.Load().progress()
+		g.logEnd = last.Index
+	}
+	replayed := fleet.Index(m.node.AppliedIndex()) >= g.logEnd
 	db := m.room()
 	self, found := m.node.membership().Find(m.node.id())
 	switch {
@@ -74,7 +81,7 @@ func (m *member) judgeGrowth(disk room.Disk) (stopped bool) {
 	default:
 		g.lately = g.lately.After(time.Since(g.checked), db.File, disk)
 	}
-	if found && !self.Learner {
+	if found && !self.Learner && replayed {
 		g.checked = time.Now()
 	}
 	stopped = g.lately.Stops(db.Used, disk) || g.stopped.Load() && !g.lately.Resumes(db.Used, disk)

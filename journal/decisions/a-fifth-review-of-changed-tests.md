@@ -64,3 +64,7 @@ None was found that should fail on a quiet host. These can on a starved one.
 ## Known issues
 
 All 47 tests that [the list](../../docs/reference/known-issues.md) names exist, and each uses `internal/lab/known`. Two use `Sometimes`: the test of an override above, and TestOnlyTheMonitorKeepsItsSlack.
+
+## What followed
+
+Three of the races were mended. The silent member's test waits until the process has stopped, and `writeWithoutStore` takes the revision that the cluster shows. The expected failure of `TimeToLive` depends on timing, so a run that misses it no longer fails. The rest stands as above.

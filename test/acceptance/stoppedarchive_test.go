@@ -32,7 +32,7 @@ func (u user) writeWithoutStore(dir string) (awaitRestored func()) {
 	u.eventually(func(t *assert.CollectT) {
 		look := report[access.Explanation](t, u, "explain", "shop")
 		require.GreaterOrEqual(t, int64(look.GuaranteedRevision), last)
-		past = look.GuaranteedIndex
+		past, last = look.GuaranteedIndex, int64(look.GuaranteedRevision) // a put that timed out may have followed
 	})
 	u.eventually(func(t *assert.CollectT) {
 		for _, line := range report[access.Explanation](t, u, "explain", "shop").Volumes {

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -149,6 +150,7 @@ func TestATenantCannotEndTheAlarmOfAShortMemberThatIsSilent(t *testing.T) {
 		return members[0].state().NoSpace
 	}, soon, 100*time.Millisecond)
 	silent.signal(syscall.SIGSTOP)
+	require.NoError(t, unix.Waitid(unix.P_PID, silent.cmd.Process.Pid, nil, unix.WSTOPPED|unix.WNOWAIT, nil))
 	var result error
 	if err := change(pb.AlarmRequest_DEACTIVATE); status.Code(err) != codes.ResourceExhausted {
 		result = cmp.Or(err, errors.New("the alarm was ended"))

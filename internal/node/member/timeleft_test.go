@@ -56,5 +56,5 @@ func TestTimeToLiveIsAnsweredWhileLeasesRunOutOnASlowLeader(t *testing.T) {
 			result = fmt.Errorf("it waited in vain: %w", err)
 		}
 	}
-	known.Bug{Name: "revocations-piled-up", Symptom: "it waited in vain"}.Always(t, result)
+	known.Bug{Name: "revocations-piled-up", Symptom: "it waited in vain"}.Sometimes(t, result)
 }

@@ -20,6 +20,6 @@
 
 **Limits.** A real power cut can lose the file's last few seconds, so the outage may be dated that much too early. If every voter's agent dies first and the members later, it is dated from the agents' end.
 
-**Not explained.** Whether these also caused the wrong outages after a hot recovery on an overloaded host.
+**Not explained.** Whether these also caused the wrong outages after a hot recovery on an overloaded host. [A likelier cause](an-agents-pause-passed-for-an-outage.md) was found later.
 
 **Tests.** `agent` `TestAPowerCutOfEveryVoterGoesOnRecord` and `TestAgentsThatRestartBesideServingMembersMakeNoOutage`.

@@ -10,6 +10,8 @@ import (
 type MemberState struct {
 	// Booted is false until etcd runs; the rest is then zero.
 	Booted bool `json:"booted"`
+	// At is when a member that its agent follows was in this state. Earlier releases give none.
+	At fleet.Uptime `json:"at,omitzero"`
 	// Proved is set if the barrier committed. The rest was read after that.
 	Proved     bool             `json:"proved,omitempty"`
 	Leader     fleet.MemberID   `json:"leader,omitempty"`
@@ -77,6 +79,14 @@ type MemberState struct {
 	Corrupt bool `json:"corrupt,omitempty"`
 	// Barred is set if release 2d3517c barred this member, which it did with no alarm.
 	Barred bool `json:"barred,omitempty"`
+}
+
+// Age is how long a state waited for an agent that was paused or starved.
+func (s MemberState) Age(now fleet.Uptime) time.Duration {
+	if s.At == 0 {
+		return 0
+	}
+	return now.Sub(s.At)
 }
 
 // ProposeRequest is refused with NotLeader, Mismatch (the membership is not Proposal.From), Busy

@@ -143,6 +143,7 @@ func (m *member) follow(ctx context.Context, id fleet.Identity, w http.ResponseW
 		if err != nil {
 			continue // it has just been carried
 		}
+		s.At = api.Now()
 		if out.Encode(s) != nil || http.NewResponseController(w).Flush() != nil {
 			panic(http.ErrAbortHandler)
 		}

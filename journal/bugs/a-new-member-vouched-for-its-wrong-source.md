@@ -12,6 +12,6 @@
 
 **Cost.** One more call, and at most one more round trip, for each promotion but a lone voter's.
 
-**What remains.** A voter that is so far behind that it takes a wrong leader's snapshot matches it too, until the next comparison. That snapshot can't wait for a match, since its receiver may be needed for the quorum.
+**What remains.** A voter that is so far behind that it takes a wrong leader's snapshot matches it too, until the next comparison. That snapshot can't wait for a match, since its receiver may be needed for the quorum. [A later fix](a-voter-vouched-for-the-snapshots-sender.md) found a way.
 
 **Test.** `TestNoCopyOfAWrongCopyGetsAVote` failed in both of its cases without the fix.

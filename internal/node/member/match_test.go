@@ -1,9 +1,11 @@
 package member
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,12 +18,14 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/fatal"
+	"requorum/internal/node/pace"
 )
 
 // unasked is set in the environment of a member that ignores its peers' questions for marks, as an earlier release does. They ignore its own.
@@ -166,6 +170,37 @@ func TestNoCopyOfAWrongCopyGetsAVote(t *testing.T) {
 			require.True(t, err != nil || leader.state().Corrupt, "it votes in a cluster that serves")
 		})
 	}
+}
+
+func TestNoVoterVouchesForTheWrongLeaderWhoseSnapshotItNeeds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	wrong := c.create(fleet.AsSource).runWith(skipping)
+	right, behind := wrong.join(c.create(fleet.AsEmpty).run()), wrong.join(c.create(fleet.AsEmpty).run())
+	serve(time.Hour, wrong, right, behind)
+	c.put(behind.client(), "k", "old")
+	behind.signal(syscall.SIGSTOP)
+	kv, ctx := pb.NewKVClient(wrong.dial(c.tenant)), c.bulkContext()
+	var load errgroup.Group
+	load.SetLimit(200)
+	for range minKeptEntries + 1500 {
+		load.Go(func() error {
+			return pace.Poll(ctx, func() (bool, error) { return errOf(kv.Put(ctx, &pb.PutRequest{Key: []byte("other")})) == nil, nil })
+		})
+	}
+	require.NoError(t, load.Wait())
+
+	// Only the wrong copy takes the branch that writes.
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	txn := wrong.client().Txn(asking).If(clientv3.Compare(clientv3.Version("failed"), "=", 0)).Else(clientv3.OpPut("k", "wrong"))
+	before, answered := wrong.state().Revision, make(chan error, 1)
+	go func() { answered <- pace.Poll(asking, func() (bool, error) { return errOf(txn.Commit()) == nil, nil }) }()
+	wrong.await(func(s message.MemberState) bool { return s.Revision > before })
+	behind.signal(syscall.SIGCONT)
+	wrong.await(func(s message.MemberState) bool { return s.Corrupt })
+	stop()
+	require.Error(t, <-answered, "it answers with the wrong branch")
 }
 
 // The compaction never ends, so no comparison of keys could.

@@ -153,5 +153,5 @@ func (s portSender) SendSnapshot(m *snap.Message) {
 		deliver.(func(*snap.Message))(m)
 		return
 	}
-	s.Transporter.SendSnapshot(m)
+	s.port.matcher.member.sendOnceMatched(m, s.Transporter.SendSnapshot)
 }

@@ -48,7 +48,7 @@ func TestARollRevivesNoToken(t *testing.T) {
 	time.Sleep(idle * 5 / 4)
 	for _, p := range members { // one may have heard of the login late
 		require.True(t, knows(ctx, p, func(b bequest) bool {
-			return !slices.ContainsFunc(slices.Collect(maps.Values(b.Told)), func(age time.Duration) bool { return age < idle*5/4 })
+			return !slices.ContainsFunc(slices.Collect(maps.Values(b.Used)), func(age time.Duration) bool { return age < idle*5/4 })
 		}))
 	}
 	for _, p := range members {
@@ -68,23 +68,25 @@ func TestARollRevivesNoToken(t *testing.T) {
 	require.ErrorIs(t, err, rpctypes.ErrGRPCInvalidAuthToken)
 }
 
-func TestInheritedLoginsEndNoTokenEarly(t *testing.T) {
+func TestAnInheritedTokenEndsWhenItWouldHave(t *testing.T) {
 	began := time.Now()
 	after := func(idles float64) time.Time { return began.Add(time.Duration(idles * float64(tokenIdle))) }
 	elder := logins{began: began}
 	elder.note("old", false, began)
-	elder.note("recent", false, after(2)) // the heir's last process may have used it until 2.2, and told nobody
+	elder.note("recent", false, after(2))
+	elder.note("recent", true, after(2.1))
+	elder.note("own", true, after(2.1))
 	heir := logins{began: after(2.5)}
 	heir.note("own", true, after(2.5))
-	heir.inherit(elder.bequest(after(2.5)), after(2.5))
+	heir.inherit(elder.bequest(time.Time{}, after(2.5)), after(2.5))
 
 	require.True(t, heir.state("old", after(2.5)).Ended)
 	require.True(t, heir.state("unknown", after(2.5)).Ended)
-	require.True(t, heir.state("recent", after(3.19)).Live)
-	require.True(t, heir.state("recent", after(3.21)).Ended)
+	require.True(t, heir.state("recent", after(3.09)).Live)
+	require.True(t, heir.state("recent", after(3.11)).Ended)
 	require.True(t, heir.state("own", after(3.49)).Live)
 
 	young, next := logins{began: after(2)}, logins{began: after(2.5)}
-	next.inherit(young.bequest(after(2.5)), after(2.5))
+	next.inherit(young.bequest(time.Time{}, after(2.5)), after(2.5))
 	require.Zero(t, next.state("unknown", after(2.9)), "nobody knows yet")
 }

@@ -2,7 +2,10 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
 )
 
 func TestAnEndedTokenStaysEndedWhenEveryMemberRestarts(t *testing.T) {
@@ -22,10 +26,11 @@ func TestAnEndedTokenStaysEndedWhenEveryMemberRestarts(t *testing.T) {
 	const idle = 5 * time.Second
 	c := newCluster(t)
 	members := c.form(2)
-	restart := func(idle time.Duration) {
+	restart := func(after time.Duration) {
 		for _, p := range members {
 			p.kill()
 		}
+		time.Sleep(after)
 		for _, p := range members {
 			cmd := p.command()
 			cmd.Env = append(cmd.Env, fmt.Sprint(forgetful, "=", idle.Seconds()))
@@ -33,26 +38,56 @@ func TestAnEndedTokenStaysEndedWhenEveryMemberRestarts(t *testing.T) {
 		}
 		serve(time.Hour, members...)
 	}
-	read := func(p *process, login context.Context) (err error) {
-		kv := pb.NewKVClient(p.dial(c.tenant))
-		require.Eventually(t, func() bool {
-			_, err = kv.Range(login, &pb.RangeRequest{Key: key})
-			return status.Code(err) != codes.Unavailable
-		}, soon, askAgain)
-		return err
-	}
-	restart(idle)
+	restart(0)
 	c.enableAuth(members[0].client())
 	ended := members[0].login()
-	// A try that comes too soon is a use.
-	require.Eventually(t, func() bool { return read(members[0], ended) != nil }, 2*soon, idle*3/2)
-	require.ErrorIs(t, read(members[0], ended), rpctypes.ErrGRPCInvalidAuthToken)
+	restart(idle) // so no member has refused it, or seen it end
+	for _, p := range members {
+		var err error
+		kv := pb.NewKVClient(p.dial(c.tenant))
+		require.Eventually(t, func() bool {
+			_, err = kv.Range(ended, &pb.RangeRequest{Key: key})
+			return status.Code(err) != codes.Unavailable
+		}, soon, askAgain)
+		require.ErrorIs(t, err, rpctypes.ErrGRPCInvalidAuthToken)
+	}
+}
 
-	restart(time.Hour)
-	live := members[0].login()
-	restart(time.Hour)
-	require.ErrorIs(t, read(members[0], ended), rpctypes.ErrGRPCInvalidAuthToken)
-	require.NoError(t, read(members[1], live))
+func serialOf(login context.Context) string {
+	fields, _ := metadata.FromOutgoingContext(login)
+	return parseToken(fields.Get(rpctypes.TokenFieldNameGRPC)[0]).serial
+}
+
+// awaitUse returns once the member knows of a use of the token since a time.
+func (p *process) awaitUse(serial string, since time.Time) {
+	peer := p.peerClient()
+	require.Eventually(p.c.t, func() bool {
+		all, _ := askLogins.Call(p.c.context(), peer, p.Address.Peer, peerOf(p.Identity, p.Identity.Member))
+		age, found := all.Used[serial]
+		return found && age <= time.Since(since)
+	}, soon, askAgain)
+}
+
+func TestAUseOfATokenOutlastsItsMemberAndTheRestartOfTheOthers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	members := c.form(2)
+	serve(time.Hour, members...)
+	c.enableAuth(members[0].client())
+	login, other := members[0].login(), members[1]
+	time.Sleep(3 * time.Second)
+	used := time.Now().Truncate(time.Second)
+	kv := pb.NewKVClient(members[0].dial(c.tenant))
+	eventually(t, func() error { return errOf(kv.Range(login, &pb.RangeRequest{Key: key})) })
+	require.Eventually(t, func() bool {
+		var noted notedLogins
+		text, _ := os.ReadFile(filepath.Join(other.Volume, loginsFile))
+		return (&member{Config: other.Config}).loginsEnvelope().Open(text, &noted) == nil && noted.Used[serialOf(login)] >= used.Unix()
+	}, soon, askAgain)
+	for _, p := range members {
+		p.kill()
+	}
+	other.run().awaitUse(serialOf(login), used.Add(-time.Millisecond))
 }
 
 func TestAMemberThatMissedALoginIsToldLater(t *testing.T) {
@@ -64,41 +99,50 @@ func TestAMemberThatMissedALoginIsToldLater(t *testing.T) {
 	serve(time.Hour, append(members, deaf)...)
 	c.enableAuth(first.client())
 	unheard.Store(true)
-	fields, _ := metadata.FromOutgoingContext(first.login())
+	began := time.Now()
+	serial := serialOf(first.login())
 	time.Sleep(2 * askWait) // in which the first telling fails
 	unheard.Store(false)
-	ask := loginsRequest{peerOf(first.Identity, deaf.Identity.Member), []string{parseToken(fields.Get(rpctypes.TokenFieldNameGRPC)[0]).serial}}
-	peer := first.peerClient()
-	require.Eventually(t, func() bool {
-		state, _ := askLogin.Call(c.context(), peer, deaf.Address.Peer, ask)
-		return state.Live
-	}, soon, askAgain)
+	deaf.awaitUse(serial, began.Add(-time.Second))
 }
 
-func TestANoteOfEndedTokensHasNoneThatMayBeLive(t *testing.T) {
-	began := time.Now()
+func TestATokenIsLiveAfterARestartExactlyIfItWasUsedLately(t *testing.T) {
+	began := time.Now().Truncate(time.Second)
 	after := func(idles float64) time.Time { return began.Add(time.Duration(idles * float64(tokenIdle))) }
 	l := logins{began: began}
-	idle, barely, used := newSerial(1, began), newSerial(1, began), newSerial(1, began)
+	idle, justEnded, used := newSerial(1, began), newSerial(1, began), newSerial(1, began)
 	l.note(idle, true, began)
-	_, due := l.nextEnded("", after(0.9))
-	require.False(t, due, "it can't know yet")
-	l.note(barely, false, after(0.9))
-	l.note(used, true, after(1.9))
-	l.ended, due = l.nextEnded("", after(2))
-	require.True(t, due)
+	l.note(justEnded, false, after(0.99))
+	l.note(used, true, after(1.01))
+	l.note("1-UNDATED", true, after(1.01))
+	l.note("1-AHEAD", true, after(9))
+	require.NotContains(t, l.noted().Used, idle, "its date says as much")
 
-	restarted := logins{began: after(2), ended: l.ended}
-	require.True(t, restarted.state(idle, after(2)).Ended)
-	for _, serial := range []string{barely, used, newSerial(1, after(1.5)), newSerial(1, after(3)), "1-UNDATED"} {
-		require.False(t, restarted.state(serial, after(2)).Ended, serial)
+	restarted := logins{began: after(2)}
+	restarted.inherit(l.noted().bequest(after(2)), after(2))
+	for _, serial := range []string{idle, justEnded, newSerial(1, after(0.99)), "1-UNUSED", "1-AHEAD"} {
+		require.Equal(t, loginState{Ended: true}, restarted.state(serial, after(2)), serial)
 	}
-	l.ended, due = l.nextEnded(barely, after(2))
-	require.True(t, due)
-	l.ended, _ = l.nextEnded("", after(2.05))
-	require.True(t, l.ended.has(barely), "once refused, it stays ended")
-	l.ended, _ = l.nextEnded("", after(4))
-	require.True(t, l.ended.has(used))
-	_, due = l.nextEnded("", after(5))
-	require.False(t, due, "with no logins nothing is written")
+	for _, serial := range []string{used, "1-UNDATED"} {
+		require.True(t, restarted.state(serial, after(2)).Live, serial)
+		require.True(t, restarted.state(serial, after(2.02)).Ended, serial)
+	}
+}
+
+func TestAFreshTokenIsLiveAtAMemberThatWasNeverTold(t *testing.T) {
+	now := time.Now()
+	survivor := logins{began: now.Add(-2 * tokenIdle)}
+	for _, made := range []time.Time{now.Add(-tokenIdle * 9 / 10), now.Add(time.Second)} {
+		require.True(t, mayBeLive([]loginState{survivor.state(newSerial(1, made), now), {Ended: true}}), made)
+	}
+}
+
+func TestAnUpgradeRevivesNoTokenOfAnEarlierRelease(t *testing.T) {
+	now := time.Now()
+	upgraded := logins{began: now}
+	var result error
+	if state := upgraded.state("1-UNDATED", now); mayBeLive([]loginState{state, state, state}) {
+		result = errors.New("nobody knows of a use, and it is taken")
+	}
+	known.Bug{Name: "an-upgrade-revives-undated-tokens", Symptom: "it is taken"}.Always(t, result)
 }

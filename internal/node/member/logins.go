@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,18 +15,22 @@ import (
 // askWait is how long a call waits for the other members to say what they know of its token.
 const askWait = time.Second
 
-// untoldFor is how long after the others were told of a token's use they hear of no further one.
+// A token is taken only if its own date, or some member, shows a use within tokenIdle. So news that is lost can end one
+// early, and revives none.
+
+// untoldFor is how long after the others were told of a token's use a further one can wait for the next sharing.
 func untoldFor() time.Duration { return tokenIdle / 5 }
+
+// shareEvery is how long a use may be only in one member's memory.
+func shareEvery() time.Duration { return tokenIdle / 30 }
 
 // askLogin asks a member what it knows of one token.
 var askLogin = rpc.New[loginsRequest, loginState]("peer/login", pki.Member)
 
-// loginState has nothing set if the member has not run for long enough to know.
+// loginState has nothing set if the token has no date, and the member's knowledge does not go back far enough.
 type loginState struct {
 	Live  bool `json:"live"`
 	Ended bool `json:"ended"`
-	// Barely is set if a use that it was never told of could have kept the token live.
-	Barely bool `json:"barely,omitzero"`
 }
 
 // noteLogins tells a member of tokens that are in use at another.
@@ -38,21 +43,17 @@ type loginsRequest struct {
 
 // logins are the tokens that are in use, by their serials.
 type logins struct {
-	// began is when the process started, or the oldest that it inherits from. For tokenIdle it can't know which were in use then.
+	// began is when the first process started that it inherits from.
 	began     time.Time
 	passwords passwords
 	untold    untold
 
-	// noting is held to write ended to the volume.
-	noting sync.Mutex
-
-	mu    sync.Mutex
-	used  map[string]usage
-	ended endedLogins
+	mu   sync.Mutex
+	used map[string]usage
 }
 
-// usage has the last use that this member knows of, and the last that all were told of.
-type usage struct{ last, told time.Time }
+// usage has the last use that this member knows of, the last that all were told of at once, and the last that was here.
+type usage struct{ last, told, here time.Time }
 
 // note reports whether the others must be told of a use here.
 func (l *logins) note(serial string, here bool, now time.Time) (news bool) {
@@ -61,7 +62,11 @@ func (l *logins) note(serial string, here bool, now time.Time) (news bool) {
 	if l.used == nil {
 		l.used = map[string]usage{}
 	}
-	u := usage{now, l.used[serial].told}
+	u := l.used[serial]
+	u.last = now
+	if here {
+		u.here = now
+	}
 	news = here && now.Sub(u.told) >= untoldFor()
 	if news || !here {
 		u.told = now
@@ -73,13 +78,12 @@ func (l *logins) note(serial string, here bool, now time.Time) (news bool) {
 func (l *logins) state(serial string, now time.Time) loginState {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	u := l.used[serial]
-	live := now.Sub(u.last) < tokenIdle
-	known := now.Sub(l.began) >= tokenIdle || l.ended.has(serial)
-	return loginState{Live: live, Ended: !live && known, Barely: !live && !u.stale(now)}
+	made := madeAt(serial)
+	live := now.Sub(l.used[serial].last) < tokenIdle || now.Sub(made).Abs() < tokenIdle // its maker's clock may be ahead
+	// A release that dates no token passes no uses on either, so an upgrade from it would end them all.
+	upgraded := made.IsZero() && now.Sub(l.began) < tokenIdle
+	return loginState{Live: live, Ended: !live && !upgraded}
 }
-
-func (u usage) stale(now time.Time) bool { return now.Sub(u.told) >= tokenIdle+untoldFor() }
 
 // use reports whether a token may still be live, and if so keeps it that way.
 func (m *member) use(serial string) bool {
@@ -100,16 +104,19 @@ func (m *member) keepLive(serial string, passwords ...match) {
 func (l *logins) prune(now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.used, func(_ string, u usage) bool { return u.stale(now) })
+	maps.DeleteFunc(l.used, func(_ string, u usage) bool { return now.Sub(u.last) >= tokenIdle })
 }
 
-// shareLogins learns of the other members' logins, and forgets those that have ended.
+// shareLogins exchanges logins with the other members, notes them on the volume, and forgets those that have ended.
 func (m *member) shareLogins(ctx context.Context) {
 	go m.fetchLogins(ctx)
 	go m.tellMissed(ctx)
-	for pace.Sleep(ctx, untoldFor()) {
-		m.logins.prune(time.Now())
-		m.noteEnded("")
+	var noted notedLogins
+	for shared := time.Now(); pace.Sleep(ctx, shareEvery()); {
+		now := time.Now()
+		m.logins.prune(now)
+		go m.shareUses(ctx, shared)
+		shared, noted = now, m.writeLogins(noted)
 	}
 }
 
@@ -136,8 +143,6 @@ func (m *member) isLive(ctx context.Context, serial string) bool {
 	live := mayBeLive(states)
 	if live {
 		m.keepLive(serial)
-	} else {
-		m.noteEnded(serial)
 	}
 	return live
 }
@@ -158,17 +163,9 @@ func (m *member) askAbout(ctx context.Context, serial string) (states []loginSta
 	return states
 }
 
-// mayBeLive judges by every member's word. It takes a token of which nobody can know, and one whose last use may
-// have been at a member that has since restarted or fallen silent.
+// mayBeLive judges by every member's word.
 func mayBeLive(states []loginState) bool {
-	var ended, barely, unsure bool
-	for _, s := range states {
-		if s.Live {
-			return true
-		}
-		ended, barely, unsure = ended || s.Ended, barely || s.Barely, unsure || !s.Ended
-	}
-	return !ended || barely && unsure
+	return slices.ContainsFunc(states, func(s loginState) bool { return s.Live }) || !slices.ContainsFunc(states, func(s loginState) bool { return s.Ended })
 }
 
 func (m *member) answerLogin(_ context.Context, req loginsRequest) (loginState, error) {

@@ -183,8 +183,7 @@ func open(c Config) (*member, error) {
 		keepers: rpc.NewLinkClient(creds, pki.Agent), replies: newReplies(),
 	}
 	m.manifest.Store(&manifest)
-	m.logins.began = time.Now()
-	m.readEnded()
+	m.readLogins()
 	m.node.self.Store(&c.Identity)
 	return m, nil
 }

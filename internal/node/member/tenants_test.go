@@ -72,10 +72,8 @@ func TestATokenThatNobodyUsesEnds(t *testing.T) {
 	for _, serial := range []string{"idle", "unknown"} {
 		require.False(t, mayBeLive([]loginState{l.state(serial, after(2)), {}}), serial)
 	}
-	// It may have been used again at 1.65, with no word to this member.
-	require.True(t, mayBeLive([]loginState{l.state("elsewhere", after(2.6)), {}}), "the other has restarted")
-	require.False(t, mayBeLive([]loginState{l.state("elsewhere", after(2.6)), {Ended: true}}))
-	require.False(t, mayBeLive([]loginState{l.state("elsewhere", after(2.8)), {}}))
+	require.False(t, mayBeLive([]loginState{l.state("elsewhere", after(2.6)), {}}), "the other is silent, and may know of no later use")
+	require.True(t, mayBeLive([]loginState{l.state("elsewhere", after(2.6)), {Live: true}}))
 }
 
 func TestAClientThatOffersBothProtocolsGetsEither(t *testing.T) {

@@ -60,6 +60,16 @@ func newSerial(revision uint64, now time.Time) string {
 	return fmt.Sprintf("%d-%d-%s", revision, now.Unix(), rand.Text())
 }
 
+// madeAt is the zero time for a serial of release fa634de9 or earlier.
+func madeAt(serial string) time.Time {
+	if parts := strings.Split(serial, "-"); len(parts) == 3 {
+		if unix, err := strconv.ParseInt(parts[1], 10, 64); err == nil {
+			return time.Unix(unix, 0)
+		}
+	}
+	return time.Time{}
+}
+
 // outdated reports whether auth has been disabled since a serial was made, as far as this member has applied.
 func (m *member) outdated(serial string) bool {
 	number, _, _ := strings.Cut(serial, "-")

@@ -59,9 +59,7 @@ func TestANewMemberRevivesNoTokenThatAnotherKnowsToHaveEnded(t *testing.T) {
 	members := c.form(2)
 	elder, young := members[0], members[1]
 	elder.kill()
-	cmd := elder.command()
-	cmd.Env = append(cmd.Env, forgetful+"=1")
-	elder.launch(cmd).state()
+	elder.runWith(forgetful)
 	serve(time.Hour, members...)
 	c.enableAuth(elder.client())
 	// Several, since an answer that is late on a busy machine counts as none.
@@ -73,7 +71,7 @@ func TestANewMemberRevivesNoTokenThatAnotherKnowsToHaveEnded(t *testing.T) {
 	}
 	young.kill()
 	time.Sleep(2 * time.Second)
-	serve(time.Hour, young.run())
+	serve(time.Hour, young.runWith(forgetful))
 	kv := pb.NewKVClient(young.dial(c.tenant))
 	require.True(t, slices.ContainsFunc(tokens, func(token string) bool {
 		err := errOf(kv.Range(metadata.AppendToOutgoingContext(c.context(), rpctypes.TokenFieldNameGRPC, token), &pb.RangeRequest{Key: key}))

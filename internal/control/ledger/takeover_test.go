@@ -35,6 +35,8 @@ type site struct {
 	store   string
 	// hearQuorum has the holders say that they have just heard from one.
 	hearQuorum atomic.Bool
+	// mostQuiet, if set, bounds how long they say to an operator that they have heard from none.
+	mostQuiet atomic.Pointer[func(fleet.OperatorID) time.Duration]
 }
 
 func newSite(t *testing.T, operators, zones int) *site {
@@ -57,6 +59,8 @@ func newSite(t *testing.T, operators, zones int) *site {
 				reply, err := h.Claim(ctx, req)
 				if s.hearQuorum.Load() {
 					reply.Quiet = 0
+				} else if most := s.mostQuiet.Load(); most != nil {
+					reply.Quiet = min(reply.Quiet, (*most)(fleet.OperatorID(rpc.Caller(ctx).Name)))
 				}
 				return reply, err
 			})

@@ -14,6 +14,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/sums"
 )
 
 // hashPage is how many keys, or revisions, one read transaction covers.
@@ -35,7 +36,11 @@ func (n *node) hash(ctx context.Context, at fleet.Revision, pass func(bytes int)
 		})
 	}
 	for from := max(compacted, 0) + 1; from <= revision && err == nil; from += hashPage {
-		pass(n.writeChanges(sum, from, min(from+hashPage, revision+1)))
+		written, put := n.writeChanges(sum, from, min(from+hashPage, revision+1))
+		for k := range put {
+			n.expectIndexed(ctx, k)
+		}
+		pass(written)
 		err = ctx.Err()
 	}
 	// etcd announces a compaction before it deletes anything.
@@ -54,6 +59,10 @@ func (n *node) eachKey(ctx context.Context, revision int64, visit func(kv *mvccp
 			return err
 		}
 		for _, kv := range page.KVs {
+			if bytes.Compare(kv.Key, from) < 0 { // the pages might never end
+				n.failIndex(revision)
+			}
+			n.expectIndexed(ctx, keyAt{string(kv.Key), revision})
 			if encoded, err = (proto.MarshalOptions{Deterministic: true}).MarshalAppend(encoded[:0], kv); err != nil {
 				return err
 			}
@@ -65,8 +74,9 @@ func (n *node) eachKey(ctx context.Context, revision int64, visit func(kv *mvccp
 	}
 }
 
-// writeChanges covers the revisions from first up to, but without, end.
-func (n *node) writeChanges(sum io.Writer, first, end int64) (written int) {
+// writeChanges covers the revisions from first up to, but without, end. It returns the keys that they put.
+func (n *node) writeChanges(sum io.Writer, first, end int64) (written int, put map[keyAt]bool) {
+	put = map[keyAt]bool{}
 	tx := n.Backend().ConcurrentReadTx()
 	defer tx.RUnlock()
 	// With a limit, etcd would favour the rows that it has yet to commit, and skip others.
@@ -78,9 +88,16 @@ func (n *node) writeChanges(sum io.Writer, first, end int64) (written int) {
 			_, _ = sum.Write(row) // never fails
 			_, _ = sum.Write(values[i])
 			last, written = row, written+len(values[i])
+			switch kv, deleted, _ := sums.ParseRow(row, values[i]); { // it has passed its checksum
+			case kv == nil:
+			case deleted: // one transaction can put a key and then delete it
+				delete(put, keyAt{string(kv.Key), mvcc.BytesToRev(row).Main})
+			default:
+				put[keyAt{string(kv.Key), kv.ModRevision}] = true
+			}
 		}
 	}
-	return written
+	return written, put
 }
 
 func firstRowOf(revision int64) []byte {

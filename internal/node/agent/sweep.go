@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
+	"requorum/internal/wire/rpc"
 )
 
 const (
@@ -61,6 +63,25 @@ func (a *agent) sweep() {
 
 func sweepVolume(s *slot) {
 	if err := etcddir.RemoveSuperseded(volume.DataDir(s.dir), time.Now().Add(-supersededLife)); err != nil {
+		slog.Warn("can't tidy a volume", "volume", s.id, "err", err)
+	}
+}
+
+// dropHalfCopies does what a member's start would, since a retired one never starts again.
+func (a *agent) dropHalfCopies(ctx context.Context, s *slot) {
+	copies := etcddir.HalfCopies(volume.DataDir(s.dir))
+	if len(copies) == 0 {
+		return
+	}
+	_, err := inTurn(ctx, a, s, false, func() (none rpc.None, _ error) {
+		lock, err := volume.TryLock(s.dir)
+		if err != nil {
+			return none, err
+		}
+		defer lock.Release()
+		return none, copies.Drop()
+	})
+	if err != nil && fleet.ReasonOf(err) != fleet.Busy { // a member has started
 		slog.Warn("can't tidy a volume", "volume", s.id, "err", err)
 	}
 }

@@ -25,7 +25,7 @@ const (
 // hangs stops this loop and nothing else.
 func (a *agent) tend(ctx context.Context, s *slot) {
 	var known os.FileInfo
-	var swept time.Time
+	var swept, tidied time.Time
 	var opened fleet.Generation
 	for s.check.wait(ctx) {
 		var p *process
@@ -58,6 +58,12 @@ func (a *agent) tend(ctx context.Context, s *slot) {
 		if p != nil && time.Since(swept) > supersededEvery {
 			swept = time.Now()
 			go sweepVolume(s)
+		}
+		if p != nil {
+			tidied = time.Time{}
+		} else if v.manifest.Identity != (fleet.Identity{}) && time.Since(tidied) > supersededEvery {
+			tidied = time.Now()
+			go a.dropHalfCopies(ctx, s)
 		}
 	}
 }

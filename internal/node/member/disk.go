@@ -2,10 +2,8 @@ package member
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -184,23 +182,4 @@ func (m *member) commitOften(ctx context.Context) {
 		m.node.sums.Backend().ForceCommit()
 		m.checkGrowth(ctx)
 	}
-}
-
-// dropLeftovers deletes the copies of the database that a crash in a defragmentation leaves, and those
-// that etcd makes of a log segment before it cuts off a torn end. Nothing reads either.
-func (m *member) dropLeftovers() error {
-	return errors.Join(removeMatches(datadir.ToSnapDir(m.dataDir()), "db.tmp.*"), removeMatches(datadir.ToWALDir(m.dataDir()), "*.wal.broken"))
-}
-
-func removeMatches(dir, pattern string) error {
-	files, err := os.ReadDir(dir)
-	for _, f := range files {
-		if matches, _ := filepath.Match(pattern, f.Name()); matches && err == nil { // the patterns are well formed
-			err = os.Remove(filepath.Join(dir, f.Name()))
-		}
-	}
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return err
 }

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
@@ -199,7 +200,7 @@ func (m *member) boot(ctx context.Context) error {
 		return err
 	}
 	hurry(databaseBytes)
-	if err := m.dropLeftovers(); err != nil {
+	if err := etcddir.DropLeftovers(m.dataDir()); err != nil {
 		return err
 	}
 	config.Logger = m.node.orphans.Listen(config.Logger)
@@ -207,7 +208,7 @@ func (m *member) boot(ctx context.Context) error {
 	if m.node.EtcdServer, err = m.node.sums.NewServer(config); err != nil {
 		return fmt.Errorf("booting etcd: %w", err)
 	}
-	if err := m.dropLeftovers(); err != nil { // this boot may have repaired the log
+	if err := etcddir.DropLeftovers(m.dataDir()); err != nil { // this boot may have repaired the log
 		return err
 	}
 	m.lessor = interposeLessor(m.node)

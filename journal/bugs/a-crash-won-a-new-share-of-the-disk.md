@@ -8,4 +8,4 @@
 
 **Fix.** The member decides afresh at each look, until it has applied all the entries that it began with.
 
-**Test.** The same one, unchanged. It shows the bug only by chance.
+**Test.** That one shows the bug only by chance. `TestADisksAlarmThatIsOnlyInTheLogOutlastsACrash` kills the member before it applies the alarm, and slows the replay. It failed with the fix taken out.

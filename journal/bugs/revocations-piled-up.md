@@ -22,3 +22,5 @@ The failures that are left are etcd's own limit of 1 s on its wait to apply, aft
 **A second cause.** The test still failed on busy machines, and starving it of CPU no longer showed why. Holding each sync for 200 ms did. etcd commits its database after any deletion,
 so that readers see it, and so each lease's end took two syncs on the applier: 16 of them took longer than a round may. Nothing reads leases except through the batch, so their deletions
 now wait for the next commit. With those slow syncs the test ends in 11 s, where it had no answer in 60. **Test:** `sums` `TestLeasesEndWithNoCommitOfTheirOwn`.
+
+**The expected failure.** `TestTimeToLiveIsAnsweredWhileLeasesRunOutOnASlowLeader` shows etcd's limit of 1 s. Its writers each waited for a grant, so slow grants could keep the backlog from forming, and for a while it was allowed to pass. It now sends 1,000 grants at once, and must fail every time. Asking etcd again would not mend the bug, since each try waits for a new backlog.

@@ -41,13 +41,8 @@ func TestTimeToLiveIsAnsweredWhileLeasesRunOutOnASlowLeader(t *testing.T) {
 	client := p.client()
 	lasting, leases := c.tenantLease(client, 3600), pb.NewLeaseClient(p.dial(c.tenant))
 	ctx := c.contextFor(soon)
-	for range 64 {
-		go func() { // leases run out faster than the leader can end them
-			for ctx.Err() == nil {
-				_, _ = leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 2})
-				time.Sleep(2 * time.Second)
-			}
-		}()
+	for range 1000 { // all at once, so that a slow grant delays no other. Ending them outlasts the test
+		go func() { _, _ = leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 2}) }()
 	}
 	var result error
 	// The wait that runs out is etcd's own, or on a busy host the one for a round behind the same entries.
@@ -56,5 +51,5 @@ func TestTimeToLiveIsAnsweredWhileLeasesRunOutOnASlowLeader(t *testing.T) {
 			result = fmt.Errorf("it waited in vain: %w", err)
 		}
 	}
-	known.Bug{Name: "revocations-piled-up", Symptom: "it waited in vain"}.Sometimes(t, result)
+	known.Bug{Name: "revocations-piled-up", Symptom: "it waited in vain"}.Always(t, result)
 }

@@ -25,6 +25,12 @@ The runs differ only if F tells somebody outside the cluster, before it answers,
 
 So while the ledger is down, no design has all three of these: an override keeps every acknowledged write that its source holds, an election fails no call, and no reply is contradicted. The same two runs hold for the values that a reply names, and for its revision, which every reply has. The first is kept whole. The second gives way for a refusal or a branch, and the third for values and revisions.
 
+## Three more designs, none built
+
+- **The members note where each term ended.** They know already, from their logs. But the override that does the harm is one for which only L is left, and L was never told.
+- **L says so once it has cut its log.** That helps only if L returns within the call's second, and any other voter may still hold the entry. It does nothing for a leader that has died.
+- **An override drops what its source does not know to be committed.** No first proposal would then be applied, and every refusal could be given. But run 1 would lose an acknowledged write that its source held, only to spare a retry.
+
 **What remains.** After such an override, a write has another revision than its reply named, and may have replaced other values.
 
 **Tests.** `TestNoKindOfWriteIsRefusedWhileALostLeaderMayHaveLoggedIt`, `TestASecondProposalIsAnsweredOnlyIfTheFirstCanWriteNothingElse`, and two weakened forms of rule 20. `TestAWriteThatOutlastsAnOverrideReplacedWhatItsReplyNamed` shows what remains, as an expected failure.

@@ -12,6 +12,6 @@
 
 A model tester of that fix showed a worse bug, with one ordinary fault. On three machines with no spare, a member raised the alarm and its machine died. The tenant deleted everything, and the cluster took no put for as long as it was watched. A dead member is never removed if nothing can replace it, and the marks were only in memory, so after a restart that held for the quota's alarm too.
 
-**Not tried.** To let the leader end the alarm of a member that has long been silent.
+**Weighed, and not built.** To refuse the tenant, and let the leader end the alarm of a member that has been silent for a minute. A dead member looks like one that is paused for longer, so any bound only moves the bug from 3 s to that bound. It would also end a short member's alarm in every long outage, where now a tenant must ask. And with a leader of an earlier release, nobody would end it. A real fix is at the other end: a member that returns must not take in more than its disk can spare.
 
 **Test.** `member` `TestATenantCannotEndTheAlarmOfAShortMemberThatIsSilent` is the expected failure.

@@ -42,9 +42,6 @@ type AdoptionStatus struct {
 	Lag      int64  `json:"lag"`
 }
 
-// inheritedStage is shown in place of an adoption's if a lost fleet had the cluster. Its manifest may still name the old etcd.
-const inheritedStage adoption.Stage = "Inherited"
-
 func (c *EtcdCluster) stage() adoption.Stage { return adoption.Stage(c.Status.Adoption.Stage) }
 
 // isAdopting stays true if the spec's adopt is taken out half way.

@@ -30,6 +30,12 @@ type adopting struct {
 func startAdopting(t *testing.T, policy, goal string, copied fleet.ClusterUID) *adopting {
 	a := &adopting{shop: startShop(t, map[string]any{"deletionPolicy": policy, "adopt": map[string]any{"from": []any{"http://192.0.2.1:2379"}, "goal": goal}})}
 	a.bed.See(func(view *api.Overview) { view.Clusters[0].UID = "uid-shop" })
+	a.standIn(copied)
+	a.work()
+	return a
+}
+
+func (a *adopting) standIn(copied fleet.ClusterUID) {
 	api.StartAdoption.Handle(a.bed.Mux, func(context.Context, api.AdoptRequest) (none rpc.None, _ error) {
 		if refusal := a.refusal.Load(); refusal != nil {
 			return none, refusal
@@ -50,8 +56,6 @@ func startAdopting(t *testing.T, policy, goal string, copied fleet.ClusterUID) *
 		r := a.now()
 		return []api.Adoption{{UID: r.UID, Stage: r.Stage, Cutover: r.Cutover}}, nil
 	})
-	a.work()
-	return a
 }
 
 func (a *adopting) change(change func(*adoption.Record)) adoption.Record {

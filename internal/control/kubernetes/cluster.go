@@ -13,6 +13,7 @@ import (
 	"k8s.io/apimachinery/pkg/api/meta"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
+	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/access"
@@ -118,6 +119,8 @@ func (c *Controller) sync(ctx context.Context, cluster *EtcdCluster, s standing,
 	case status.ObservedGeneration != cluster.Generation || status.UID == "" || !status.appliedSince(s.rebuilt):
 		if err = c.apply(ctx, cluster, status); err == nil {
 			status.noteApplied(s.rebuilt)
+		} else if errors.Is(err, errDeclined) {
+			return status.decline(cluster.Spec)
 		}
 	}
 	if !s.exists || status.UID == "" {
@@ -174,10 +177,8 @@ func (c *Controller) apply(ctx context.Context, cluster *EtcdCluster, status *Cl
 		return err
 	}
 	_, err = access.ChangeIf(ctx, c.fleet, api.Apply, api.ApplyRequest{Specs: []fleet.Spec{spec}}, func() error {
-		if status.UID != "" { // the last pass may be older than its deletion
-			if record, err := c.record(ctx, spec.Name); string(record.UID) != status.UID || record.Deleting {
-				return cmp.Or[error](err, errGone)
-			}
+		if err := c.checkOwn(ctx, cluster, spec, fleet.ClusterUID(status.UID)); err != nil {
+			return err
 		}
 		return c.checkUnchanged(ctx, cluster)
 	})
@@ -191,6 +192,22 @@ func (c *Controller) apply(ctx context.Context, cluster *EtcdCluster, status *Cl
 	status.ObservedGeneration = cluster.Generation
 	if !record.Inherited { // its restore gives it the UID that lasts
 		status.UID = cmp.Or(status.UID, string(record.UID))
+	}
+	return nil
+}
+
+// checkOwn lets only an object that never had a cluster, and names no etcd to adopt, make an empty one.
+// It asks the ledger, since the last pass may be older than a deletion.
+func (c *Controller) checkOwn(ctx context.Context, cluster *EtcdCluster, spec fleet.Spec, own fleet.ClusterUID) error {
+	switch {
+	case own == "" && cluster.awaitsRestore():
+		return c.checkInheritance(ctx, spec)
+	case own == "" && cluster.Spec.Adopt == nil && cluster.stage() != adoption.Adopted:
+		return nil
+	}
+	record, err := c.record(ctx, spec.Name)
+	if record.UID == "" || record.UID != cmp.Or(own, cluster.ownUID(), record.UID) || record.Deleting {
+		return cmp.Or[error](err, errGone)
 	}
 	return nil
 }

@@ -133,7 +133,7 @@ func (c *Controller) addReconcilers(m manager.Manager, news <-chan event.Generic
 			RateLimiter: workqueue.NewTypedItemExponentialFailureRateLimiter[reconcile.Request](passEvery, retryWithin),
 		})
 	}
-	byName, newSpec := &handler.EnqueueRequestForObject{}, builder.WithPredicates(predicate.Funcs{UpdateFunc: hasNewSpec})
+	byName := &handler.EnqueueRequestForObject{}
 	// A status that differs each time, as an adoption's lag does, must not keep its reconciler spinning.
 	soon := handler.Funcs{UpdateFunc: func(_ context.Context, e event.UpdateEvent, queue workqueue.TypedRateLimitingInterface[reconcile.Request]) {
 		after := passEvery
@@ -142,18 +142,18 @@ func (c *Controller) addReconcilers(m manager.Manager, news <-chan event.Generic
 		}
 		queue.AddAfter(reconcile.Request{NamespacedName: client.ObjectKeyFromObject(e.ObjectNew)}, after)
 	}}
-	ofClusters := func(b *builder.Builder) *builder.Builder {
+	ofClusters := func(b *builder.Builder, isNews func(event.UpdateEvent) bool) *builder.Builder {
 		if c.TenantNamespaces {
 			b = b.Watches(&corev1.Namespace{}, handler.EnqueueRequestsFromMapFunc(c.clustersIn))
 		}
-		return b.For(&EtcdCluster{}, newSpec)
+		return b.For(&EtcdCluster{}, builder.WithPredicates(predicate.Funcs{UpdateFunc: isNews}))
 	}
-	clusters := ofClusters(named("clusters", clustersAtOnce, passTimeout)).Watches(&EtcdCluster{}, soon).
+	clusters := ofClusters(named("clusters", clustersAtOnce, passTimeout), hasNewSpec).Watches(&EtcdCluster{}, soon).
 		Watches(&corev1.Service{}, byName).Watches(&corev1.Secret{}, byName).WatchesRawSource(source.Channel(news, byName))
 	return errors.Join(
 		clusters.Complete(c.served(c.tend)),
-		ofClusters(named("deletions", waitingAtOnce, 0)).Complete(c.served(c.deleteCluster)),
-		ofClusters(named("adoptions", waitingAtOnce, 0)).Complete(c.served(c.orderOnce)),
+		ofClusters(named("deletions", waitingAtOnce, 0), hasNewSpec).Complete(c.served(c.deleteCluster)),
+		ofClusters(named("adoptions", waitingAtOnce, 0), hasNewOrder).Complete(c.served(c.orderOnce)),
 		named("overrides", clustersAtOnce, passTimeout).For(&DataLossOverride{}).Complete(reconciler(c, func(ctx context.Context, o *DataLossOverride) (time.Duration, error) {
 			return 0, c.give(ctx, o)
 		})),
@@ -163,6 +163,11 @@ func (c *Controller) addReconcilers(m manager.Manager, news <-chan event.Generic
 // hasNewSpec looks at the UID too, since a watch that missed a deletion and a creation reports them as one update.
 func hasNewSpec(e event.UpdateEvent) bool {
 	return e.ObjectNew.GetGeneration() != e.ObjectOld.GetGeneration() || e.ObjectNew.GetUID() != e.ObjectOld.GetUID()
+}
+
+// hasNewOrder is true too when the goal of the same spec comes due again.
+func hasNewOrder(e event.UpdateEvent) bool {
+	return hasNewSpec(e) || !e.ObjectOld.(*EtcdCluster).awaitsOrder() && e.ObjectNew.(*EtcdCluster).awaitsOrder()
 }
 
 // A step takes an object further, and returns when it is due again even if nothing changes. Zero is never.

@@ -155,15 +155,6 @@ func (c *Controller) startAdoption(ctx context.Context, cluster *EtcdCluster, wa
 	return c.adoptionOf(ctx, spec.Name)
 }
 
-// isInherited reports whether a lost fleet has left a cluster of the spec's name, which has yet to be restored.
-func (c *Controller) isInherited(ctx context.Context, spec fleet.Spec) (bool, error) {
-	if record, err := c.record(ctx, spec.Name); err != nil || record.UID != "" {
-		return record.Inherited, err
-	}
-	applied, err := c.fleet.Apply(ctx, api.ApplyRequest{Specs: []fleet.Spec{spec}, DryRun: true})
-	return len(applied.Inherited) > 0, err
-}
-
 func (c *Controller) sourceOf(ctx context.Context, cluster *EtcdCluster) (adoption.Source, error) {
 	source := adoption.Source{Endpoints: cluster.Spec.Adopt.From}
 	if cluster.Spec.Adopt.SecretName == "" {

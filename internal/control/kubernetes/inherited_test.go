@@ -2,13 +2,19 @@ package kubernetes
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/meta"
+	"sigs.k8s.io/controller-runtime/pkg/event"
 
 	"requorum/internal/control/admin/admintest"
+	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/backup"
+	"requorum/internal/wire/api"
 )
 
 func TestAnEtcdClusterFollowsAnInheritedClusterThroughItsRestore(t *testing.T) {
@@ -26,8 +32,84 @@ func TestAnEtcdClusterFollowsAnInheritedClusterThroughItsRestore(t *testing.T) {
 	become(fleet.Inherit("lost", restored.Spec, 7, fleet.LeaseBound{}), message.Blocked)
 	require.Contains(t, meta.FindStatusCondition(s.object().Status.Conditions, "Blocked").Message, "requorum restore shop --latest")
 
+	restored.Generation = 2
 	become(restored, message.Healthy)
 	require.EqualValues(t, restored.UID, s.object().Status.UID)
 	require.EqualValues(t, message.Healthy, s.object().Status.State)
 	require.NotEmpty(t, s.secret())
+}
+
+// startHeir returns a shop whose name only the backup store has, and whose object has found that.
+func startHeir(t *testing.T, spec map[string]any) *adopting {
+	a := &adopting{shop: startShop(t, spec)}
+	a.forget()
+	lost := &backup.Segment{Last: fleet.Position{Term: 1, Index: 2}, At: time.Now()}
+	require.NoError(t, a.bed.Backups.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: "lost"}, lost, backup.Contents{}))
+	a.standIn("copy")
+	a.work()
+	require.True(t, a.bed.Record("shop").Inherited)
+	return a
+}
+
+// forget deletes the ledger's cluster.
+func (s shop) forget() {
+	record, err := s.bed.Store.Get(s.t.Context(), "shop")
+	require.NoError(s.t, err)
+	require.NoError(s.t, s.bed.Store.Delete(s.t.Context(), record))
+	s.bed.See(func(view *api.Overview) { view.Clusters = nil })
+}
+
+func (s shop) requireNoCluster() {
+	_, err := s.bed.Store.Get(s.t.Context(), "shop")
+	require.Equal(s.t, fleet.NotFound, fleet.ReasonOf(err), "it has made an empty cluster")
+}
+
+func following() map[string]any {
+	return map[string]any{"adopt": map[string]any{"from": []any{"http://192.0.2.1:2379"}, "goal": "Follow"}}
+}
+
+func TestAnObjectAdoptsOnceItsInheritedClusterIsDeleted(t *testing.T) {
+	a := startHeir(t, following())
+	require.Empty(t, a.now().Stage)
+	a.forget()
+	before := a.object()
+	a.steps(1)
+	require.True(t, hasNewOrder(event.UpdateEvent{ObjectOld: before, ObjectNew: a.object()}), "nothing else would wake its adoption")
+	a.work()
+	a.requireNoCluster()
+	require.Equal(t, []any{adoption.Copying, adoption.Copying}, []any{a.now().Stage, a.object().stage()})
+}
+
+func TestADeletedInheritedClusterIsNotMadeAgainEmpty(t *testing.T) {
+	a := startHeir(t, map[string]any{})
+	a.forget()
+	a.respec(func(s *ClusterSpec) { s.Priority++ })
+	a.requireNoCluster()
+	require.Contains(t, a.problem(), "delete this EtcdCluster and create it again")
+
+	a.delete()
+	a.add(resourceOf("shop", map[string]any{}))
+	a.work()
+	require.False(t, a.bed.Record("shop").Inherited)
+}
+
+func TestANamesakeDoesNotPassForTheRestoreOfAnInheritedCluster(t *testing.T) {
+	for _, spec := range []map[string]any{{}, following()} {
+		a := startHeir(t, spec)
+		a.refusal.Store(fleet.Refuse(fleet.Invalid, "shop exists"))
+		a.replace()
+		a.work()
+		require.NotEmpty(t, a.problem())
+		require.True(t, isGone[corev1.Secret](a.server, "shop"))
+	}
+}
+
+func TestAnAdoptedClusterThatIsDeletedBeforeItsObjectSawItIsNotMadeAgainEmpty(t *testing.T) {
+	a := &adopting{shop: startShop(t, following())}
+	cluster := a.object()
+	cluster.Status.show(api.Adoption{UID: "uid-shop", Stage: adoption.Adopted})
+	require.NoError(t, a.Status().Update(t.Context(), cluster))
+	a.forget()
+	a.steps(2)
+	a.requireNoCluster()
 }

@@ -94,7 +94,7 @@ func (a *agent) crossBridge(ctx context.Context, store *backup.Store, cluster ba
 			return err
 		}
 	}
-	replay, err := etcddir.NewReplay(base, scratch)
+	replay, err := etcddir.NewReplay(cluster.UID, base, scratch)
 	if err != nil {
 		return err
 	}

@@ -78,5 +78,6 @@ func (a *agent) snapshotSealed(s *slot, id fleet.Identity, path string) error {
 	if err != nil {
 		return err
 	}
+	data.UID = id.UID
 	return cmp.Or(data.WriteSnapshot(path), lock.Attached())
 }

@@ -101,7 +101,7 @@ func (a *agent) replayChain(ctx context.Context, store *backup.Store, cluster ba
 			return "", err
 		}
 	}
-	replay, err := etcddir.NewReplay(base, scratch)
+	replay, err := etcddir.NewReplay(cluster.UID, base, scratch)
 	if err != nil {
 		return "", err
 	}
@@ -138,7 +138,7 @@ func (a *agent) fetchOrigin(ctx context.Context, id fleet.Identity, scratch stri
 	if err != nil {
 		return err
 	}
-	if t.Replay, err = etcddir.NewReplay(t.Snapshot, scratch); err != nil {
+	if t.Replay, err = etcddir.NewReplay(id.UID, t.Snapshot, scratch); err != nil {
 		return err
 	}
 	return addSegments(ctx, store, cluster, chain, fleet.Moment{}, t.Origin.Archived.Index, t.Replay)

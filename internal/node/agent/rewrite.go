@@ -126,7 +126,7 @@ func (a *agent) rewriteData(s *slot, lock *volume.Lock, m volume.Manifest, req m
 		return err
 	}
 	target := etcddir.Target{
-		Kind: req.Kind, IDs: walfile.IDsOf(req.To), Generation: req.To.Generation(),
+		Kind: req.Kind, IDs: walfile.IDsOf(req.To), Generation: req.To.Generation(), UID: req.To.UID,
 		Name: string(s.id), PeerURL: req.PeerURL, Origin: req.Origin, KeepFrom: req.KeepFrom, Shared: req.Shared, Tail: volume.TailPath(s.dir),
 		SetAside: note, Before: func(d fleet.Disk) error { return a.keepTailAtRest(s, m.Identity, d, req) },
 	}

@@ -34,6 +34,12 @@ func Following(be backend.Backend) *adoption.Copy {
 	return c
 }
 
+// Follows reports whether a cluster whose database this is follows an old one. A restore under another name keeps the note, and follows nothing.
+func Follows(be backend.Backend, uid fleet.ClusterUID) bool {
+	note := Following(be)
+	return note != nil && note.Of == uid
+}
+
 // CutOver reports whether the database once followed an old cluster, and has opened.
 func CutOver(be backend.Backend) bool {
 	c, found := readNote(be)
@@ -98,6 +104,15 @@ func MarkOf(r *pb.InternalRaftRequest) (m adoption.Mark, found bool) {
 		rest = rest[size:]
 	}
 	return m, false
+}
+
+// OwnUpkeep reports whether a request is a compaction, a revocation or a checkpoint that was not fed. A copy that follows applies none.
+func OwnUpkeep(r *pb.InternalRaftRequest) bool {
+	if r.Compaction == nil && r.LeaseRevoke == nil && r.LeaseCheckpoint == nil {
+		return false
+	}
+	_, fed := MarkOf(r)
+	return !fed
 }
 
 // TakeFed must be called before each request is applied, with the index of its entry. It refuses a fed one that is not the next.

@@ -46,6 +46,8 @@ type Settlement struct {
 	// Tail is applied first, from the log in From: its comparisons depend on the old revisions.
 	From walfile.Source
 	Tail fleet.Log
+	// UID is the cluster whose log that is, if it is a fleet's.
+	UID fleet.ClusterUID
 	// Until, if set, ends the tail at that revision.
 	Until fleet.Revision
 	// AndRest still applies the later entries that can make no revision, such as those of users and leases.
@@ -334,6 +336,10 @@ func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		case reached && !s.AndRest:
 			leaveOut()
 			return walfile.ErrEnough
+		case OwnUpkeep(r) && Follows(be, s.UID):
+			return nil
+		case errors.Is(TakeFed(be, r, e.Index), ErrOutOfOrder): // one that is left out below is still a link to the next
+			return nil
 		case reached && r.Compaction != nil:
 			return nil
 		case reached && revokesKeys(r, lessor):
@@ -344,9 +350,6 @@ func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 			if err := checkOlderRules(e.Index, r, users, lessor); err != nil {
 				return err
 			}
-		}
-		if errors.Is(TakeFed(be, r, e.Index), ErrOutOfOrder) {
-			return nil
 		}
 		NoteAuthSince(be, users, r)
 		ReadyReplacement(be, r)

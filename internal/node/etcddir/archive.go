@@ -1,6 +1,7 @@
 package etcddir
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -126,7 +127,7 @@ func logOf(h *walfile.History) fleet.Log {
 
 // Replay makes a snapshot from an earlier one, or from nothing, and the excerpts that follow it.
 type Replay struct {
-	// Reaches is a revision that the cluster had reached by the last entry. A rewrite that gets less has the wrong base.
+	// Reaches is a revision that the cluster had reached by the last entry. A replay that gets less is refused.
 	Reaches fleet.Revision
 
 	copy    *Copy
@@ -136,8 +137,8 @@ type Replay struct {
 }
 
 // NewReplay begins at a snapshot file, or at an empty cluster if the path is empty. It works in scratch.
-func NewReplay(snapshot, scratch string) (*Replay, error) {
-	r := &Replay{copy: &Copy{view: scratch, replays: true, Disk: &fleet.Disk{}}}
+func NewReplay(of fleet.ClusterUID, snapshot, scratch string) (*Replay, error) {
+	r := &Replay{copy: &Copy{UID: of, view: scratch, replays: true, Disk: &fleet.Disk{}}}
 	if snapshot != "" {
 		db, err := etcddb.Read(snapshot)
 		if err != nil {
@@ -192,7 +193,8 @@ func (r *Replay) Finish(path string, until fleet.Revision, andRest bool) error {
 		return err
 	}
 	r.copy.Disk.Log = r.history.Log
-	return r.copy.writeSnapshot(path, etcddb.Settlement{Shrink: true, Disarm: true, Until: until, AndRest: andRest}, os.Rename)
+	job := etcddb.Settlement{Shrink: true, Disarm: true, Until: until, AndRest: andRest, Reaches: min(r.Reaches, cmp.Or(until, r.Reaches))}
+	return r.copy.writeSnapshot(path, job, os.Rename)
 }
 
 // contents returns the entries that were added, all of which are committed.

@@ -57,7 +57,7 @@ func TestABridgeLeadsToTheDatabaseThatAnOverrideBeganWith(t *testing.T) {
 		bridge, err := aside.Bridge(target.Origin, stored, 1<<20)
 		require.NoError(t, err)
 		scratch := t.TempDir()
-		replay, err := NewReplay("", scratch)
+		replay, err := NewReplay("", "", scratch)
 		require.NoError(t, err)
 		require.NoError(t, replay.Add(archive, bridge.After.Index))
 		path := filepath.Join(scratch, "result.db")

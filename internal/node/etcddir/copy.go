@@ -23,6 +23,8 @@ type Copy struct {
 	// Disk is nil if nothing could be read. Without a sound database it tells only of the log.
 	Disk    *fleet.Disk
 	Cluster fleet.EtcdClusterID
+	// UID is set by a caller that knows which of a fleet's clusters the log is of.
+	UID fleet.ClusterUID
 	// Term and Vote are the member's last, in an election.
 	Term fleet.Term
 	Vote fleet.MemberID

@@ -23,7 +23,7 @@ func TestAnOldVolumeFollowsASourceThatWasRebuiltFromTheArchive(t *testing.T) {
 	archived := target.Origin.Tail[0].After
 	x, err := ReadExcerpt(a.dir, fleet.Position{}, archived, 1<<30)
 	require.NoError(t, err)
-	target.Replay, err = NewReplay("", t.TempDir())
+	target.Replay, err = NewReplay("", "", t.TempDir())
 	require.NoError(t, err)
 	defer target.Replay.Close()
 	require.NoError(t, target.Replay.Add(x, archived.Index))

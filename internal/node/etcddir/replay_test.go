@@ -19,7 +19,7 @@ func salvageAfterRestore(t *testing.T, n *node, until fleet.Revision, andRest bo
 	x, err := ReadExcerpt(n.dir, log.Base, log.Last, 1<<20)
 	require.NoError(t, err)
 	scratch := t.TempDir()
-	replay, err := NewReplay("", scratch)
+	replay, err := NewReplay("", "", scratch)
 	require.NoError(t, err)
 	defer replay.Close()
 	require.NoError(t, replay.Add(x, log.Last.Index))

@@ -135,7 +135,7 @@ func build(m walfile.Dir, t Target, from contents, place func(from, to string) e
 
 // buildDatabase returns the log that goes with the database that it made.
 func buildDatabase(m walfile.Dir, t Target, from contents, place func(from, to string) error) (newLog, error) {
-	job := etcddb.Settlement{Database: m.DB(), MinRevision: t.Origin.MinRevision, Revoke: t.Origin.Revoke, Resum: t.Origin.Resum, Disarm: t.stock, Stock: t.stock}
+	job := etcddb.Settlement{Database: m.DB(), UID: t.UID, MinRevision: t.Origin.MinRevision, Revoke: t.Origin.Revoke, Resum: t.Origin.Resum, Disarm: t.stock, Stock: t.stock}
 	job.Members = []*membership.Member{newMember(t.IDs.Member, t.Name, t.PeerURL)}
 	job.NewHistory = t.Origin.Kind() == fleet.NewHistory || t.Snapshot != "" && !t.Origin.FromArchive()
 	var last fleet.Index

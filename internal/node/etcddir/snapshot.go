@@ -101,6 +101,7 @@ func (c *Copy) writeSnapshot(path string, job etcddb.Settlement, place func(from
 		return err
 	}
 	job.Database, job.From, job.Tail, job.Applied = path, from.log(), walfile.After(c.Disk.Log, c.Disk.Applied), cmp.Or(job.Applied, c.Disk.Log.Last)
+	job.UID = c.UID
 	if err := job.Run(); err != nil {
 		return err
 	}

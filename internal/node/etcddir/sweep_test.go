@@ -39,7 +39,7 @@ func TestAReplayLeavesNoCompactedHistoryInItsFile(t *testing.T) {
 	x, err := ReadExcerpt(n.dir, log.Base, log.Last, 2*churnedBytes)
 	require.NoError(t, err)
 	replay := func() *Replay {
-		r, err := NewReplay("", t.TempDir())
+		r, err := NewReplay("", "", t.TempDir())
 		require.NoError(t, err)
 		t.Cleanup(r.Close)
 		require.NoError(t, r.Add(x, log.Last.Index))

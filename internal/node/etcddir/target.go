@@ -16,6 +16,8 @@ type Target struct {
 	// IDs are the new ones. Terms start at the FirstTerm of Generation.
 	IDs        walfile.IDs
 	Generation fleet.Generation
+	// UID is the cluster's, if it is a fleet's.
+	UID fleet.ClusterUID
 	// Name is the one that etcd will be started with. From then on, a database that knows the
 	// member by another is refused as not its own. A learner may leave it out.
 	Name string

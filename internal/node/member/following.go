@@ -38,7 +38,7 @@ var errFollowing = errors.New("requorum: this cluster is the copy of another unt
 
 // learnFollowing reads a database that has just been opened, or has just been fed its last request.
 func (l *tenantLessor) learnFollowing(be backend.Backend) {
-	if note := etcddb.Following(be); note != nil && note.Of == l.node.identity().UID {
+	if etcddb.Follows(be, l.node.identity().UID) {
 		l.relay.CompareAndSwap(nil, oldetcd.NewRelay())
 		return
 	}
@@ -65,13 +65,12 @@ func (l *tenantLessor) vetFed(r *pb.InternalRaftRequest) error {
 	if r.GetHeader().GetID() != 0 && !l.following() {
 		return nil
 	}
-	mark, fed := etcddb.MarkOf(r)
-	if !fed && l.following() && (r.Compaction != nil || r.LeaseRevoke != nil || r.LeaseCheckpoint != nil) {
+	if l.following() && etcddb.OwnUpkeep(r) {
 		return errFollowing
 	}
 	entry, _ := etcdhooks.ConsistentIndex(l.node.EtcdServer).ConsistentApplyingIndex()
 	err := etcddb.TakeFed(l.node.sums.Backend(), r, fleet.Index(entry))
-	if mark.Opens {
+	if mark, _ := etcddb.MarkOf(r); mark.Opens {
 		l.learnFollowing(l.node.sums.Backend())
 	}
 	return err

@@ -142,3 +142,30 @@ func TestAnOverrideOfACopyLeavesTheOtherHistoryInTheStore(t *testing.T) {
 	}
 	known.Bug{Name: "a-restore-gives-the-history-that-a-copy-gave-up", Symptom: "the other history's keys"}.Sometimes(t, result)
 }
+
+func TestASoundCopyThatClaimsTheStoreBeforeItsRebuildServesAgain(t *testing.T) {
+	t.Parallel()
+	h := onSmallHosts(t, 11000)
+	h.create()
+	h.awaitArchived(h.put(h.members(), "early"))
+	h.savedRows()
+	h.stop[h.operator]()
+	h.turnOff()
+	store, err := backup.Open(t.Context(), h.store)
+	require.NoError(t, err)
+	defer store.Close()
+	owners, _ := filepath.Glob(filepath.Join(h.store, "~operators", "*", "owner-*")) // the pattern is valid
+	require.Len(t, owners, 1)
+	store.WriteAs(fleet.ID(filepath.Base(filepath.Dir(owners[0]))), "copy")
+	require.NoError(t, store.Claim(t.Context(), "the original is gone")) // as an operator does before it finds its ledger down
+
+	require.NoError(t, os.RemoveAll(filepath.Join(h.operator, "ledger")))
+	h.stop[h.operator] = h.serve(h.operator, "--installation", "copy", "--lease", "2s")
+	h.turnOn(h.machines...)
+	h.eventually(func(t *assert.CollectT) {
+		h.mustRun(t, "ledger", "rebuild", "--accept-data-loss", "--reason", "it was not copied")
+	})
+	h.await(message.Healthy, 1)
+	h.awaitOnlyKeys(h.members(), "early")
+	h.awaitArchived(h.put(h.members(), "afterwards"))
+}

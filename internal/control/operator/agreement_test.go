@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,5 +28,35 @@ func TestAFollowerComparesTheStoreForALeaderThatIsTooNew(t *testing.T) {
 		})
 		require.NoError(t, o.compareOneWithStore(t.Context(), "a"))
 		require.Equal(t, !agrees, o.bed.Record("a").BehindStore())
+	}
+}
+
+func TestABlockEndsOnlyIfASealedLogHasCommittedTheStoresLastEntry(t *testing.T) {
+	t.Parallel()
+	short := fleet.Position{Term: takenEnd.Term, Index: takenEnd.Index - 1}
+	for name, test := range map[string]struct {
+		change        func(*fleet.Cluster)
+		agrees, freed bool
+	}{
+		"one has":                   {func(*fleet.Cluster) {}, true, true},
+		"none has":                  {func(*fleet.Cluster) {}, false, false},
+		"it may not have committed": {func(c *fleet.Cluster) { c.Blocked.Guaranteed = short }, true, false},
+		"a person has chosen":       {func(c *fleet.Cluster) { c.Override = new(fleet.Override) }, true, false},
+		"it is paused":              {func(c *fleet.Cluster) { c.Pause = &fleet.Pause{Until: time.Now().Add(time.Hour)} }, true, false},
+	} {
+		o := takeOver(t)
+		api.CompareLog.Handle(o.mux, func(_ context.Context, req api.CompareLogRequest) (none rpc.None, _ error) {
+			if test.agrees && req.Volume == "a.3" && req.End == takenEnd {
+				return none, nil
+			}
+			return none, fleet.Refuse(fleet.Behind, "its log does not show it")
+		})
+		require.NoError(t, o.change(t.Context(), func(c *fleet.Cluster) {
+			c.BlockBehindStore(takenEnd)
+			c.Blocked = &fleet.Block{Source: "a.1", Guaranteed: takenEnd}
+			test.change(c)
+		}))
+		require.NoError(t, o.compareOneWithStore(t.Context(), "a"))
+		require.Equal(t, test.freed, !o.bed.Record("a").BehindStore(), name)
 	}
 }

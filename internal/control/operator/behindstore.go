@@ -94,7 +94,7 @@ func (o *Operator) compareOneWithStore(ctx context.Context, name fleet.ClusterNa
 	case err != nil:
 		return err
 	case r.BehindStore():
-		if blocked := r.Cluster; o.pauseOf(blocked) != nil || !r.LiftIfStoreEnds(end) || !o.goesOnFromWhatIsLeft(ctx, blocked) {
+		if blocked := r.Cluster; o.pauseOf(blocked) != nil || !o.lift(ctx, &r.Cluster, end) {
 			return o.noteBehind(ctx, blocked)
 		}
 		return o.putCompared(ctx, r, end)
@@ -107,6 +107,15 @@ func (o *Operator) compareOneWithStore(ctx context.Context, name fleet.ClusterNa
 		return err
 	}
 	return o.blockBehindStore(ctx, r.Cluster, end)
+}
+
+// lift ends a block if the store has lost what the cluster lacked, or if the cluster turns out to lack nothing.
+func (o *Operator) lift(ctx context.Context, c *fleet.Cluster, end fleet.Position) bool {
+	blocked := *c
+	if c.LiftIfStoreEnds(end) {
+		return o.goesOnFromWhatIsLeft(ctx, blocked)
+	}
+	return c.LiftBehindStore() && o.sealedLogAgrees(ctx, blocked, end)
 }
 
 // goesOnFromWhatIsLeft reports whether a blocked cluster has all that the store still shows, in damaged objects too.

@@ -23,7 +23,12 @@ func (c *Cluster) BlockBehindStore(end Position) {
 
 // LiftIfStoreEnds ends that block if the store has lost the entry, and no person has chosen yet. The cluster is then recovered.
 func (c *Cluster) LiftIfStoreEnds(end Position) (lifted bool) {
-	if lifted = c.BehindStore() && c.Override == nil && end.Compare(c.Unproved.Reach) < 0; lifted {
+	return c.BehindStore() && end.Compare(c.Unproved.Reach) < 0 && c.LiftBehindStore()
+}
+
+// LiftBehindStore ends that block, unless a person has chosen.
+func (c *Cluster) LiftBehindStore() (lifted bool) {
+	if lifted = c.BehindStore() && c.Override == nil; lifted {
 		c.Unproved, c.Blocked = nil, nil
 	}
 	return lifted

@@ -259,6 +259,7 @@ func (a *agent) routes() http.Handler {
 	api.TakeBackup.Handle(mux, a.takeBackup)
 	api.FlushArchive.Handle(mux, a.flushArchive)
 	api.FillArchive.Handle(mux, a.fillArchive)
+	api.CompareLog.Handle(mux, a.compareLog)
 	api.Reconstruct.Handle(mux, a.reconstruct)
 	api.NoteMirrors.Handle(mux, a.noteMirrors)
 	api.ReadTail.HandleStream(mux, a.readTail)

@@ -9,10 +9,16 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/volume"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 // A cluster that was copied, or put back, uses terms and indexes again for other entries. The store may then have writes
 // that the cluster lacks. Nothing is added to it, since a restore would splice the two histories, and retention would choose between them.
+
+// clockSkew is how far two installations' clocks are taken to differ at most.
+const clockSkew = 2 * time.Second
 
 var errUnwritten = errors.New("the log does not show the committed entry yet")
 
@@ -54,6 +60,37 @@ func readStoreEnd(ctx context.Context, store *backup.Store, c backup.Cluster, di
 		_ = store.NoteSameHistory(ctx, c) // or before the next snapshot
 	}
 	return end, err
+}
+
+// compareLog frees a blocked cluster, so unlike readStoreEnd it passes nothing that it can't compare.
+func (a *agent) compareLog(ctx context.Context, req api.CompareLogRequest) (none rpc.None, _ error) {
+	log, err := a.openVolumeLog(api.FillArchiveRequest{UID: req.UID, Volume: req.Volume})
+	if err != nil {
+		return none, err
+	}
+	store, err := a.archiveStore()
+	if err != nil {
+		return none, err
+	}
+	c, dir := backup.Cluster{Name: req.Volume.Cluster(), UID: req.UID}, volume.DataDir(a.Machine.Volume(req.Volume))
+	if req.End.Index <= log.Base.Index || req.End.Index > req.Committed.Index || !log.Has(req.End) || !log.Has(req.Committed) {
+		return none, otherHistory(fleet.Behind, c, req.End)
+	}
+	var end storeEnd
+	if end.base, end.segments, err = store.Latest(ctx, c); err != nil {
+		return none, err
+	} else if end.newest() != req.End {
+		return none, fleet.Refuse(fleet.Mismatch, "the backup store now ends at entry %s", end.newest())
+	}
+	if end.lastSegment().Last != req.End { // only its time can show that a snapshot's entry is the log's
+		if at := timeOfEntry(dir, req.End); at.IsZero() || at.Sub(end.base.At) > clockSkew {
+			return none, otherHistory(fleet.Behind, c, req.End)
+		}
+	}
+	if err := log.agreesWith(ctx, store, c, end.lastSegment()); err != nil {
+		return none, err
+	}
+	return none, store.NoteSameHistory(ctx, c)
 }
 
 func (e storeEnd) compare(ctx context.Context, store *backup.Store, c backup.Cluster, dir string) error {
@@ -99,16 +136,17 @@ func perhapsOtherHistory(ctx context.Context, store *backup.Store, c backup.Clus
 // writtenSince reports whether a log's entry at a snapshot's term and index is younger than the snapshot. Retention leaves an idle
 // cluster no segment to compare, and its own last entry is then far older than any two clocks differ.
 func writtenSince(dir string, b fleet.Backup) bool {
-	const skew = 2 * time.Second
-	if b.Applied.Index == 0 {
-		return false
-	}
-	log, _ := etcddir.LogFrom(dir, b.Applied.Index-1) // a log that lacks the entry shows nothing
-	x, _ := etcddir.ReadExcerpt(dir, log.Base, b.Applied, segmentBytes)
+	return b.Applied.Index != 0 && timeOfEntry(dir, b.Applied).Sub(b.At) > clockSkew
+}
+
+// timeOfEntry is zero if the log lacks the entry, or that has no time.
+func timeOfEntry(dir string, p fleet.Position) (none time.Time) {
+	log, _ := etcddir.LogFrom(dir, p.Index-1)
+	x, _ := etcddir.ReadExcerpt(dir, log.Base, p, segmentBytes)
 	for _, at := range x.Times() {
-		return at.Sub(b.At) > skew
+		return at
 	}
-	return false
+	return none
 }
 
 // logAround describes a log from an entry on, or all of it if it lacks that entry.

@@ -18,6 +18,9 @@ var (
 	FlushArchive = rpc.New[fleet.Identity, rpc.None]("agent/flush-archive", pki.Operator)
 	// FillArchive uploads what a volume or a mirror has of a gap, and returns the entry at which the gap then ends.
 	FillArchive = rpc.New[FillArchiveRequest, fleet.Position]("agent/fill-archive", pki.Operator)
+	// CompareLog refuses unless a volume's log shows the store's last entry to be a committed one of its own. It then
+	// tells the store so. The member need not run.
+	CompareLog = rpc.New[CompareLogRequest, rpc.None]("agent/compare-log", pki.Operator)
 	// NoteArchived tells a member how far its cluster's log is in the store. It holds the rest back.
 	NoteArchived = rpc.New[ArchivedRequest, ArchivedReply]("member/archived", pki.Agent)
 	// Reconstruct has any agent replay a cluster's archive, and store the result as a snapshot to import.
@@ -35,6 +38,13 @@ type FillArchiveRequest struct {
 	Volume fleet.VolumeID   `json:"volume"`
 	Mirror fleet.MirrorID   `json:"mirror,omitzero"`
 	Gap    fleet.ArchiveGap `json:"gap"`
+}
+
+// CompareLogRequest has the store's last entry, and one that the volume's cluster is known to have committed.
+type CompareLogRequest struct {
+	message.VolumeRef
+	End       fleet.Position `json:"end"`
+	Committed fleet.Position `json:"committed"`
 }
 
 // ArchivedRequest has a Through of zero if the agent has yet to read the store.

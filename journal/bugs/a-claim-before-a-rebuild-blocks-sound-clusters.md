@@ -1,11 +1,15 @@
-# A claim before a rebuild blocks sound clusters
+# A claim before a rebuild blocked sound clusters
 
-**Open.** Found by a model tester of [the fix](a-rebuild-passed-over-the-archives-end.md) that caused it.
+**Found by** a model tester of [the fix](a-rebuild-passed-over-the-archives-end.md) that caused it.
 
-**How it shows.** A fleet's copy claims the store while its ledger is down, and the ledger is then rebuilt. Every cluster is blocked as behind its store, though its log has the store's last entry. A second claim lifts nothing.
+**How it showed.** A fleet's copy claimed the store while its ledger was down, and the ledger was then rebuilt. Every cluster was blocked as behind its store, though its log had the store's last entry. A second claim lifted nothing.
 
-**Cause.** The claim puts that entry in doubt until a member has compared it. A rebuild compares only positions, so it blocks on the doubt alone, and sealed members compare nothing.
+**Cause.** The claim puts that entry in doubt until a member has compared it. A rebuild compares only positions, so it blocks on the doubt alone, and sealed members compared nothing.
 
-**Why the fix stays.** Without it, a copy whose log had another entry at that position served without acknowledged writes.
+**Fix.** The operator has the volumes of a blocked cluster compare their logs with the store. One frees the cluster if it has the store's last entry, with the same time or bytes, and also the entry that the plan guarantees. That one is committed and no earlier, so every recovery keeps both. A log that does not reach back frees nothing, and nor does any while the store shows a damaged object past its end.
 
-**Not tried.** To let a sealed volume compare the bytes, or to refuse a claim from another installation while the ledger is down. There is no expected failure: a case of `restate` `TestARebuildOpensNoClusterThatLacksTheStoresLastEntry` requires the block.
+**Not chosen.** To refuse a claim while the ledger is down. A ledger may be waiting for the store, and that would not help a cluster whose machines were off during the claim.
+
+**Cost.** A sound cluster is down for about 15 s after such a rebuild, and takes a recovery. Agents of earlier releases can't compare, so theirs wait for an upgrade or an override.
+
+**Tests.** `acceptance` `TestASoundCopyThatClaimsTheStoreBeforeItsRebuildServesAgain` and `operator` `TestABlockEndsOnlyIfASealedLogHasCommittedTheStoresLastEntry`, which both failed first; `agent` `TestASealedLogAgreesOnlyWithItsOwnCommittedEntry`.

@@ -10,6 +10,6 @@
 
 **Fix.** A comparison ends in agreement, a block or an error. The finding is about a generation, so it is written to the record as that is then. The claim asks again until none more has been compared for 20 s. It then exits 3 and names the rest, unless no other installation can have added to them. It also compares a paused cluster, and says if that is behind.
 
-**Tests.** `operator` `TestAClusterIsBlockedThoughItsRecordChangesWhileItIsCompared`, `TestAClaimAsksAgainUntilItHasAnAnswer` and `TestAClaimNamesWhatItCouldNotCompareOrBlock`. The first test is unchanged.
+**Tests.** `operator` `TestAClusterIsBlockedThoughItsRecordChangesWhileItIsCompared`, `TestAClaimAsksAgainUntilItHasAnAnswer` and `TestAClaimShutsNoClusterThatNoOtherInstallationCanHaveAddedTo`. The first test is unchanged.
 
 **Cost.** A claim from another installation exits 3 while a cluster or the ledger is down, though the store is claimed.

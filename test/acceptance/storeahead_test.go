@@ -169,3 +169,33 @@ func TestASoundCopyThatClaimsTheStoreBeforeItsRebuildServesAgain(t *testing.T) {
 	h.awaitOnlyKeys(h.members(), "early")
 	h.awaitArchived(h.put(h.members(), "afterwards"))
 }
+
+func TestAClaimShutsAClusterThoughTheLedgerIsDown(t *testing.T) {
+	t.Parallel()
+	h := onSmallHosts(t, 11000)
+	h.create()
+	h.awaitArchived(h.put(h.members(), "early"))
+	h.putBackAfter(func() { h.awaitArchived(h.put(h.members(), "original")) })()
+	h.turnOn(h.machines...)
+	h.stop[h.operator] = h.serve(h.operator, "--installation", "copy", "--lease", "10m")
+	h.await(message.Healthy, 1)
+	etcd := h.members()
+	h.put(etcd, "copy")
+	h.stop[h.operator]()
+	require.NoError(t, os.RemoveAll(filepath.Join(h.operator, "ledger")))
+	h.stop[h.operator] = h.serve(h.operator, "--installation", "copy", "--lease", "10m")
+	h.eventually(func(t *assert.CollectT) {
+		out, _ := h.try("store", "claim")
+		require.Contains(t, out, "no cluster was compared")
+	})
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	var result error
+	for ; result == nil && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if got, err := etcd.Get(ctx, "original"); err == nil && got.Count == 0 {
+			result = errors.New("it answers without its original's write")
+		}
+	}
+	known.Bug{Name: "a-claim-with-no-ledger-shuts-nothing", Symptom: "without its original's write"}.Always(t, result)
+}

@@ -28,6 +28,7 @@ var (
 	errNotServing   = errors.New("it is being recovered, or waits for a person")
 	errLeaderless   = errors.New("no member answers as its leader")
 	errPausedBehind = errors.New("it lacks writes that the store has, and serves until its pause ends")
+	errUndoubted    = errors.New("the store has no last entry that may be another installation's")
 	errUnowned      = errors.New("the store does not show this installation as its owner")
 )
 
@@ -143,15 +144,24 @@ func servesOwnHistory(c fleet.Cluster) bool {
 
 // blockBehindStore records what was found of a generation. The record has often changed in other ways meanwhile.
 func (o *Operator) blockBehindStore(ctx context.Context, compared fleet.Cluster, end fleet.Position) error {
-	for {
-		r, err := o.store.Get(ctx, compared.Spec.Name)
-		switch {
-		case err != nil || r.BehindStore():
-			return err
-		case r.UID != compared.UID || r.Generation != compared.Generation || !servesOwnHistory(r.Cluster):
+	return o.blockUnless(ctx, compared.Spec.Name, end, func(c fleet.Cluster) error {
+		if c.UID != compared.UID || c.Generation != compared.Generation || !servesOwnHistory(c) {
 			return errNotServing
-		case o.pauseOf(r.Cluster) != nil:
+		} else if o.pauseOf(c) != nil {
 			return errPausedBehind
+		}
+		return nil
+	})
+}
+
+// blockUnless blocks a cluster for an entry, unless there is an objection to its record as that is then.
+func (o *Operator) blockUnless(ctx context.Context, name fleet.ClusterName, end fleet.Position, objection func(fleet.Cluster) error) error {
+	for {
+		r, err := o.store.Get(ctx, name)
+		if err != nil || r.BehindStore() {
+			return err
+		} else if err := objection(r.Cluster); err != nil {
+			return err
 		}
 		r.BlockBehindStore(end)
 		if err := o.putCompared(ctx, r, end); fleet.ReasonOf(err) != fleet.Mismatch {

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,8 +11,13 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
 	"requorum/internal/node/backup"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
 
@@ -32,7 +38,7 @@ func (o *Operator) claimStore(ctx context.Context, reason string) (none rpc.None
 		return none, err
 	}
 	o.store.ListChange(ctx, "", "claimed the backup store: "+reason)
-	if err := o.compareAllWithStore(ctx, claimPatience); err != nil {
+	if err := o.compareAllWithStore(context.WithoutCancel(ctx), claimPatience); err != nil {
 		slog.Warn("a claim left clusters that may lack what the backup store has", "error", err)
 		return none, fleet.Refuse(fleet.Behind, "the backup store is now this installation's, but send no clients to what may lack its last writes. "+
 			"Run `requorum store claim` again once this is mended:\n%v", err)
@@ -40,7 +46,7 @@ func (o *Operator) claimStore(ctx context.Context, reason string) (none rpc.None
 	return none, nil
 }
 
-// compareAllWithStore names the clusters that may lack what another installation stored, and are not blocked.
+// compareAllWithStore names the clusters that it could not compare with what another installation stored, and shuts them.
 func (o *Operator) compareAllWithStore(ctx context.Context, patience time.Duration) error {
 	if _, err := within(ctx, claimPatience, func(ctx context.Context) (rpc.None, error) { return rpc.None{}, o.awaitRecords(ctx) }); err != nil {
 		return fmt.Errorf("no cluster was compared, since the ledger does not answer: %w", err)
@@ -55,6 +61,12 @@ func (o *Operator) compareAllWithStore(ctx context.Context, patience time.Durati
 			giveUp = time.Now().Add(patience)
 		}
 		if names = slices.Sorted(maps.Keys(missed)); len(names) == 0 || ctx.Err() != nil || !time.Now().Before(giveUp) {
+			unshut := compareEachWithStore(ctx, names, o.shutUncompared)
+			for _, name := range names {
+				if unshut[name] == nil {
+					missed[name] = fmt.Errorf("%w, so it is shut until a volume shows that it has the store's last entry", missed[name])
+				}
+			}
 			return describeMissed(names, missed)
 		}
 	}
@@ -85,12 +97,69 @@ func describeMissed(names []fleet.ClusterName, missed map[fleet.ClusterName]erro
 }
 
 // compareClaimed does not fail for a cluster to which no other installation can have added.
+// A claim is a person's order, so it stops a paused cluster too.
 func (o *Operator) compareClaimed(ctx context.Context, name fleet.ClusterName) error {
 	err := o.compareOneWithStore(ctx, name)
-	if r, _ := o.store.Cached(name); err != nil && !errors.Is(err, errPausedBehind) {
-		if awaits, unread := o.backups.AwaitsAgreement(ctx, backup.Cluster{Name: name, UID: r.UID}); !awaits && unread == nil {
-			return nil
-		}
+	r, _ := o.store.Cached(name)
+	switch {
+	case errors.Is(err, errPausedBehind):
+		return o.shut(ctx, r.Cluster, func(context.Context, backup.Cluster, fleet.Position) (bool, error) { return true, nil })
+	case err == nil:
+		return o.sealIfPaused(ctx, r.Cluster)
+	}
+	if awaits, unread := o.backups.AwaitsAgreement(ctx, backup.Cluster{Name: name, UID: r.UID}); !awaits && unread == nil {
+		return nil
 	}
 	return err
+}
+
+// shutUncompared leaves alone a cluster whose last entry in the store is this installation's own.
+func (o *Operator) shutUncompared(ctx context.Context, name fleet.ClusterName) error {
+	r, _ := o.store.Cached(name)
+	return o.shut(ctx, r.Cluster, o.backups.MayEndOtherHistory)
+}
+
+// shut blocks a cluster that may lack the store's last entry, even in the midst of a recovery. sealedLogAgrees frees a sound one.
+func (o *Operator) shut(ctx context.Context, c fleet.Cluster, mayLack func(context.Context, backup.Cluster, fleet.Position) (bool, error)) error {
+	ctx, cancel := context.WithTimeout(ctx, 4*archiveTimeout)
+	defer cancel()
+	stored := backup.Cluster{Name: c.Spec.Name, UID: c.UID}
+	end, err := o.backups.End(ctx, stored)
+	if err != nil || end.Index == 0 || end.Term.Generation() > plan.LastStoredGeneration {
+		return cmp.Or(err, errUndoubted)
+	} else if may, err := mayLack(ctx, stored, end); !may {
+		return cmp.Or(err, errUndoubted)
+	}
+	err = o.blockUnless(ctx, c.Spec.Name, end, func(now fleet.Cluster) error {
+		if now.UID != c.UID || !now.MayBlockBehindStore() {
+			return errNotServing
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return o.sealIfPaused(ctx, c)
+}
+
+// sealIfPaused stops the members of a blocked cluster that has no worker to do so.
+func (o *Operator) sealIfPaused(ctx context.Context, c fleet.Cluster) error {
+	if o.pauseOf(c) == nil {
+		return nil
+	}
+	r, err := o.store.Get(ctx, c.Spec.Name)
+	if err != nil || !r.BehindStore() || r.Override != nil {
+		return err
+	}
+	var all errgroup.Group
+	for _, m := range r.Members {
+		all.Go(func() error {
+			seal := message.TestifyRequest{VolumeRef: message.VolumeRef{UID: r.UID, Volume: m.Volume}, Seal: r.Generation}
+			if _, err := ask(ctx, archiveTimeout, api.Testify, o.Agents, o.hints.machine(m.Machine).Agent, seal); err != nil {
+				return fmt.Errorf("it is blocked and paused, and %s could not be sealed: %w", m.Volume, err)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
 }

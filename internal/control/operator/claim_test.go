@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,7 +19,6 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
-	"requorum/internal/lab/known"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -115,32 +115,66 @@ func TestAClaimAsksAgainUntilItHasAnAnswer(t *testing.T) {
 	require.True(t, o.bed.Record("a").BehindStore())
 }
 
-func TestAClaimNamesWhatItCouldNotCompareOrBlock(t *testing.T) {
+func TestAClaimShutsAClusterThatItCannotCompare(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		change func(*fleet.Cluster)
+		why    error
+		shut   bool
+	}{
+		"leaderless":          {func(*fleet.Cluster) {}, errLeaderless, true},
+		"being recovered":     {(*fleet.Cluster).Close, errNotServing, true},
+		"about to open":       {(*fleet.Cluster).Begin, errNotServing, true},
+		"a person has chosen": {func(c *fleet.Cluster) { c.CloseForOverride(fleet.Override{}) }, errNotServing, false},
+	} {
+		o := takeOver(t)
+		api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (none message.MemberState, _ error) { return none, nil })
+		require.NoError(t, o.change(t.Context(), test.change))
+		require.ErrorIs(t, o.compareAllWithStore(t.Context(), 0), test.why, name)
+		require.Equal(t, test.shut, o.bed.Record("a").BehindStore(), name)
+	}
+}
+
+func TestAClaimShutsNoClusterThatNoOtherInstallationCanHaveAddedTo(t *testing.T) {
 	t.Parallel()
 	o := takeOver(t)
-	var leads atomic.Bool
-	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (message.MemberState, error) {
-		return message.MemberState{Proved: leads.Load(), Term: takenEnd.Term, Commit: takenEnd.Index - 1}, nil
-	})
+	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (none message.MemberState, _ error) { return none, nil })
+	own := backup.Segment{After: takenEnd, Last: fleet.Position{Term: takenEnd.Term, Index: 60}, At: time.Now()}
+	require.NoError(t, o.backups.PutSegment(t.Context(), takenCluster, &own, backup.Contents{}))
 	require.ErrorIs(t, o.compareAllWithStore(t.Context(), 0), errLeaderless)
 
 	require.NoError(t, o.backups.NoteSameHistory(t.Context(), takenCluster))
 	require.NoError(t, o.compareAllWithStore(t.Context(), 0), "a member has compared it before")
-
-	leads.Store(true)
-	require.NoError(t, o.change(t.Context(), func(c *fleet.Cluster) { c.Pause = &fleet.Pause{Until: time.Now().Add(time.Hour)} }))
-	require.ErrorIs(t, o.compareAllWithStore(t.Context(), 0), errPausedBehind)
+	require.Equal(t, fleet.Open, o.bed.Record("a").Phase)
 }
 
-func TestAClaimShutsAClusterThatItCannotCompare(t *testing.T) {
+func TestOnlyAClaimSealsAPausedClusterThatIsBehind(t *testing.T) {
 	t.Parallel()
 	o := takeOver(t)
-	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (none message.MemberState, _ error) { return none, nil })
-	result := o.compareAllWithStore(t.Context(), 0)
-	if o.bed.Record("a").Phase != fleet.Open {
-		result = nil
+	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (message.MemberState, error) {
+		return message.MemberState{Proved: true, Term: takenEnd.Term, Commit: takenEnd.Index - 1}, nil
+	})
+	var sealed sync.Map
+	var allAnswer atomic.Bool
+	api.Testify.Handle(o.mux, func(_ context.Context, req message.TestifyRequest) (none fleet.Testimony, _ error) {
+		if req.Volume == "a.3" && !allAnswer.Load() {
+			return none, errors.New("its disk is slow")
+		}
+		sealed.Store(req.Volume, req.Seal)
+		return none, nil
+	})
+	require.NoError(t, o.change(t.Context(), func(c *fleet.Cluster) { c.Pause = &fleet.Pause{Until: time.Now().Add(time.Hour)} }))
+	require.ErrorIs(t, o.compareOneWithStore(t.Context(), "a"), errPausedBehind)
+	require.Equal(t, fleet.Open, o.bed.Record("a").Phase)
+
+	require.ErrorContains(t, o.compareAllWithStore(t.Context(), 0), "a.3 could not be sealed")
+	require.True(t, o.bed.Record("a").BehindStore())
+	allAnswer.Store(true)
+	require.NoError(t, o.compareAllWithStore(t.Context(), 0))
+	for _, m := range o.bed.Record("a").Members {
+		through, _ := sealed.Load(m.Volume)
+		require.Equal(t, fleet.Generation(1), through)
 	}
-	known.Bug{Name: "an-uncompared-copy-is-not-shut", Symptom: errLeaderless.Error()}.Always(t, result)
 }
 
 func TestABlockStandsWhileTheStoreShowsAnythingThatTheClusterMayLack(t *testing.T) {

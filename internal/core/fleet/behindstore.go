@@ -11,6 +11,11 @@ func (s State) BehindStore() bool { return s.Unproved != nil && s.Unproved.Cause
 // MayLackDecisions reports whether the record is unproved for any other reason.
 func (s State) MayLackDecisions() bool { return s.Unproved != nil && !s.BehindStore() }
 
+// MayBlockBehindStore reports whether the cluster serves, or would again with no word from a person or a survey.
+func (c Cluster) MayBlockBehindStore() bool {
+	return c.Opened != 0 && c.Unproved == nil && c.Dispute == "" && c.Override == nil && !c.AwaitsOverride() && !c.Deleting && !c.Inherited
+}
+
 // BlockBehindStore blocks a cluster whose log does not go on from the store's last entry.
 func (c *Cluster) BlockBehindStore(end Position) {
 	c.Unproved = &Block{Plan: fmt.Sprintf("b%x", uint64(end.Index)), Cause: Behind, Reach: end, Why: fmt.Sprintf(

@@ -77,6 +77,8 @@ type Stored struct {
 	// End is its last entry there, unless another installation owns the store. EndDoubted is set if that may be another copy's.
 	End        fleet.Position
 	EndDoubted bool
+	// Unowned is set if End is left out for that other installation.
+	Unowned bool
 	// Deleting is set if the store shows an order to delete it, and Copy does not.
 	Deleting bool
 	// Behind has the entry that each generation was blocked for lacking.

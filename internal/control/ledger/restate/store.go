@@ -83,12 +83,24 @@ func (s Surveyor) readStored(ctx context.Context, h backup.Holding) (stored Stor
 		return stored, err
 	}
 	end, err := s.Backups.End(ctx, h.Cluster)
-	if err != nil || end.Index == 0 {
+	if err != nil {
 		return stored, err
+	} else if end.Index == 0 { // another owner may yet store something
+		stored.Unowned = errors.Is(s.Backups.MayWrite(ctx), backup.ErrNotOwner)
+		return stored, nil
 	}
-	if stored.EndDoubted, err = s.Backups.MayEndOtherHistory(ctx, h.Cluster, end); errors.Is(err, backup.ErrNotOwner) {
+	stored.EndDoubted, err = s.Backups.MayEndOtherHistory(ctx, h.Cluster, end)
+	if stored.Unowned = errors.Is(err, backup.ErrNotOwner); stored.Unowned {
 		return stored, nil // a copy is compared only once it claims the store
 	}
 	stored.End = end
 	return stored, err
+}
+
+// ownsStore is false while the store can't be read, so that an outage takes back no earlier reading.
+func (s Surveyor) ownsStore(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
+	owns, _ := s.Backups.Owns(ctx)
+	return owns
 }

@@ -104,11 +104,16 @@ func (s Surveyor) Revoked(ctx context.Context, machines []scheduling.Machine) pk
 }
 
 // Survey reads the backup store, the keepers and then the volumes of the names, and changes nothing. In that
-// order, the volumes must hold all that the others show committed. What an earlier survey read of the store stands.
+// order, the volumes must hold all that the others show committed. What an earlier survey read of the store stands,
+// unless the store has since been claimed from another installation.
 func (s Surveyor) Survey(ctx context.Context, names []fleet.ClusterName, earlier Survey) (Survey, error) {
 	out := Survey{Clusters: map[fleet.ClusterName]Findings{}, attached: map[fleet.MachineID]int{}}
+	claimed := sync.OnceValue(func() bool { return s.ownsStore(ctx) })
 	for _, name := range names {
 		was, known := earlier.Clusters[name]
+		if slices.ContainsFunc(was.Stored, func(s Stored) bool { return s.Unowned }) && claimed() {
+			was.Stored, known = nil, false
+		}
 		out.Clusters[name] = Findings{Name: name, Fleet: s.Fleet, Stored: was.Stored, Ordered: was.Ordered, LeaseBounds: was.LeaseBounds, StoreUnread: !known || was.StoreUnread}
 	}
 	s.readStore(ctx, out.Clusters)

@@ -18,7 +18,7 @@ var unmodelled = map[string][]string{
 	"it is between machines, and the model does that in memory": {"FollowFloors", "KeeperLink", "ReadOwnMirror"},
 	"only a ledger that is in doubt or is rebuilt asks":         {"ClaimLedger", "GetInventory", "ListDeletionOrders", "ListDeletions", "ListMirrors", "ListRevoked", "RaiseLedgerFloor", "ReadPolicy", "ReadRecordCopy"},
 	"nobody is revoked":                                 {"TellRevoked"},
-	"it needs data, or a backup store":                  {"Feed", "FillArchive", "ListRestoredRows", "PackVolume", "ReadOldCommit", "Reconstruct", "SalvageVolume", "ShowOldWrites", "Stop", "StoreBridge", "StoreSealed", "StoreWholeBridge", "TakeBackup"},
+	"it needs data, or a backup store":                  {"CompareLog", "Feed", "FillArchive", "ListRestoredRows", "PackVolume", "ReadOldCommit", "Reconstruct", "SalvageVolume", "ShowOldWrites", "Stop", "StoreBridge", "StoreSealed", "StoreWholeBridge", "TakeBackup"},
 	"no modelled cluster is deleted":                    {"NoteDeletion", "NoteDeletionOrder"},
 	"no modelled member hangs, and no volume goes back": {"LastPromise", "Restart"},
 }

@@ -199,6 +199,9 @@ func describeLoss(b fleet.Block) string {
 		b.Altered = false
 		return "the rows that are damaged, and " + describeLoss(b)
 	}
+	if b.Cause == fleet.Behind && b.Backup == nil { // the two histories' revisions can't be subtracted
+		return "every write that only the backup store has; nothing shows how many"
+	}
 	if b.LostEntries == 0 && b.LostRevisions == 0 {
 		if len(b.RolledBack) > 0 {
 			return "any later writes, such as those that may have been rolled back on " + firstFew(b.RolledBack, len(b.RolledBack))

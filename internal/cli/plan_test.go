@@ -45,6 +45,7 @@ func TestAPlanCountsNoLeapAfterARebuildOfTheLedger(t *testing.T) {
 func TestALossIsNeverAtLeastNothing(t *testing.T) {
 	require.Equal(t, "at least 3 entries, with any writes among them", describeLoss(fleet.Block{LostEntries: 3}))
 	require.Equal(t, "at least 100 revisions", describeLoss(fleet.Block{LostRevisions: 100}))
+	require.Contains(t, describeLoss(fleet.Block{Cause: fleet.Behind}), "every write that only the backup store has")
 }
 
 func TestAPlanDoesNotWaitForVolumesThatAreWiped(t *testing.T) {

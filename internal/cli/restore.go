@@ -140,10 +140,12 @@ func restoreCommand(g *globals) *cobra.Command {
 				return fleet.Refuse(fleet.Invalid, "--as revokes no lease, so it takes no --%s", revokeFlag)
 			case at != "" && req.To.Revision != 0, latest == (at != "" || req.To.Revision != 0):
 				return fleet.Refuse(fleet.Invalid, "give one of --to-revision, from 1, --to-time and --latest")
-			case req.As != "" && accept:
-				return fleet.Refuse(fleet.Invalid, "--as loses nothing: give it or --accept-data-loss, and not both")
+			case req.As != "" && accept && req.Reason == "":
+				return fleet.Refuse(fleet.Invalid, "--as loses nothing, so it takes --accept-data-loss only with --reason, for a history that an override of a copy gave up")
 			case req.As == "" && !accept:
 				return fleet.Refuse(fleet.Mismatch, "restoring %s in place gives up its later writes, so it needs --accept-data-loss and --reason. --as NEW leaves it as it is", args[0])
+			case !accept:
+				req.Reason = "" // or the operator would take it for acceptance
 			}
 			ctx := cmd.Context()
 			if req.ClusterRef, err = refTo(ctx, client, args[0], uid); err != nil {

@@ -180,7 +180,7 @@ func leftInStore(name fleet.ClusterName, given []api.KeptVolume) error {
 		return nil
 	}
 	return fleet.Refuse(fleet.Diverged, "the backup store had another history, whose writes are on no volume. "+
-		"While `requorum backups %s` lists revisions from before generation %d, a restore of the last with --as has them", name, given[0].Override)
+		"While `requorum backups %s` lists revisions from before generation %d, a restore of the last with --as and --accept-data-loss has them", name, given[0].Override)
 }
 
 // disputed says that no log shows what was lost with copies that applied it differently, or is nil.

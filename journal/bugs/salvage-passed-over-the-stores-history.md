@@ -8,6 +8,6 @@
 
 **Fix.** `salvage` says that the store had another history, and how to get it, and exits 3.
 
-**What remains.** The restore still gives the store's history with no warning, and the override counts no loss. No attempt was made, for lack of time. The kept history's earlier revisions were never stored, so the fix would be a refusal that a flag lifts.
+**What remained** is [fixed since](a-restore-gave-the-history-that-a-copy-gave-up.md).
 
-**Test.** `TestAnOverrideOfACopyLeavesTheOtherHistoryInTheStore`, whose second half is the expected failure.
+**Test.** `acceptance` `TestAfterAnOverrideOfACopyNoRestoreGivesTheOtherHistoryUnasked`.

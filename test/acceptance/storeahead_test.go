@@ -105,14 +105,18 @@ func TestACopyThatClaimsTheStoreWaitsForAChoiceOfHistory(t *testing.T) {
 	}
 }
 
-func TestAnOverrideOfACopyLeavesTheOtherHistoryInTheStore(t *testing.T) {
+func TestAfterAnOverrideOfACopyNoRestoreGivesTheOtherHistoryUnasked(t *testing.T) {
 	t.Parallel()
 	h := onSmallHosts(t, 11000)
 	h.create()
 	h.awaitArchived(h.put(h.members(), "early"))
 	h.run("backup", "shop")
 	var theirs int64
-	h.putBackAfter(func() { theirs = h.put(h.members(), "original"); h.awaitArchived(theirs) })()
+	var between time.Time
+	h.putBackAfter(func() {
+		theirs, between = h.put(h.members(), "original"), time.Now()
+		h.awaitArchived(h.put(h.members(), "later"))
+	})()
 	h.turnOn(h.machines...)
 	h.stop[h.operator] = h.serve(h.operator, "--installation", "copy", "--lease", "2s")
 	h.await(message.Healthy, 1)
@@ -127,20 +131,27 @@ func TestAnOverrideOfACopyLeavesTheOtherHistoryInTheStore(t *testing.T) {
 		require.Contains(t, out, "the backup store had another history")
 	})
 
-	var result error
-	if _, refused := h.try("restore", "shop", "--to-revision", fmt.Sprint(theirs), "--as", "earlier"); refused == nil {
-		etcd := h.membersOf("earlier")
+	require.Contains(t, h.run("overrides"), "every write that only the backup store has")
+
+	// A restore may find no machine free, and is then refused for that.
+	refusedFor := func(why string, flags ...string) {
 		h.eventually(func(c *assert.CollectT) {
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-			defer cancel()
-			got, err := etcd.Get(ctx, "original")
-			require.NoError(c, err)
-			if got.Count > 0 {
-				result = errors.New("a revision that the kept cluster had used has the other history's keys")
-			}
+			out, err := h.try(append([]string{"restore", "shop"}, flags...)...)
+			require.Error(t, err, "a moment that the kept cluster had was restored from the other history")
+			require.Contains(c, out, why)
 		})
 	}
-	known.Bug{Name: "a-restore-gives-the-history-that-a-copy-gave-up", Symptom: "the other history's keys"}.Sometimes(t, result)
+	const why = "a history that an override of shop gave up"
+	refusedFor(why, "--to-revision", fmt.Sprint(theirs), "--as", "earlier")
+	refusedFor(why, "--to-revision", fmt.Sprint(theirs), "--accept-data-loss", "--reason", "a slip")
+	refusedFor(why, "--to-time", between.Format(time.RFC3339Nano), "--as", "earlier")
+	h.awaitOnlyKeys(h.members(), "early", "copy")
+
+	h.awaitArchived(h.put(h.members(), "afterwards"))
+	h.run("restore", "shop", "--latest", "--as", "kept")
+	h.awaitOnlyKeys(h.membersOf("kept"), "early", "copy", "afterwards")
+	h.run("restore", "shop", "--to-revision", fmt.Sprint(theirs), "--as", "earlier", "--accept-data-loss", "--reason", "its writes are wanted")
+	h.awaitOnlyKeys(h.membersOf("earlier"), "early", "original")
 }
 
 func TestASoundCopyThatClaimsTheStoreBeforeItsRebuildServesAgain(t *testing.T) {

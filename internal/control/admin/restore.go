@@ -75,7 +75,8 @@ func (s *Server) discard(ctx context.Context, name fleet.ClusterName, made fleet
 }
 
 func (s *Server) restoreAs(ctx context.Context, req message.RestoreRequest) (none fleet.Backup, _ error) {
-	req.Reason = "" // nothing is given up
+	anyHistory := req.Reason != "" // only the store has the writes of one that was given up
+	req.Reason = ""                // nothing is given up
 	old, err := s.specOf(ctx, req.ClusterRef)
 	if err != nil {
 		return none, err
@@ -92,8 +93,11 @@ func (s *Server) restoreAs(ctx context.Context, req message.RestoreRequest) (non
 		return none, err
 	}
 	made, _, err := s.reconstruct(ctx, req)
+	if err == nil && !anyHistory {
+		err = s.checkOwnHistory(ctx, req.ClusterRef, made.Revision)
+	}
 	if err != nil {
-		return none, err
+		return made, err
 	} else if made.Revision < least {
 		return made, refuseLatest(req, made.Revision, fmt.Sprintf("it reached revision %d at least, and the store ends at %d for now", least, made.Revision))
 	}
@@ -148,6 +152,9 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 	var restorer fleet.MachineID
 	if err == nil {
 		made, restorer, err = s.reconstruct(ctx, req)
+	}
+	if err == nil {
+		err = s.checkOwnHistory(ctx, req.ClusterRef, made.Revision)
 	}
 	if err != nil {
 		return made, err

@@ -39,6 +39,12 @@ func (o *Operator) tellStore(ctx context.Context, tell reconcile.TellStore) erro
 			return fmt.Errorf("generation %d stays shut until the backup store has a base for its history: %w", next.Opened, err)
 		}
 	}
+	if before := was; tell.Override && was.Provisional != nil {
+		before.State = was.Provisional.Before
+		if err := o.noteBehind(ctx, before); err != nil { // a restore goes by that note
+			return fmt.Errorf("generation %d stays shut until the backup store knows that it has another history: %w", next.Opened, err)
+		}
+	}
 	if begins {
 		if err := o.backups.PutBeginning(ctx, o.store.CopyOf(next)); err != nil {
 			o.bridges.retry(was)

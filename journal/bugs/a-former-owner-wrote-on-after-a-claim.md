@@ -10,7 +10,7 @@
 
 **Not chosen.** Asking before each upload leaves the upload's own time open. Waiting out the minute would block every cluster whose original still runs.
 
-**What remains.** A former owner that dies between an upload and its question, or is of an earlier release, can still leave an object behind. Turn the original off first where you can.
+**What remains.** A former owner that dies between an upload and its question, or is of an earlier release, can still [leave an object behind](a-former-owner-left-a-segment.md). Turn the original off first where you can.
 
 **Cost.** One HEAD request for each segment, or about 570 a second for 1,000 busy agents.
 

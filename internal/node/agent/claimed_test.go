@@ -140,3 +140,32 @@ func TestASealedLogAgreesOnlyWithItsOwnCommittedEntry(t *testing.T) {
 	require.NoError(t, compare(own.Last, own.Last))
 	require.True(t, agreed())
 }
+
+func TestNoRestoreTakesASegmentThatAFormerOwnerLeft(t *testing.T) {
+	w := newWorld(t)
+	c, store := archiving(t, w)
+	c.write(3)
+	c.flush()
+	c.seal()
+	c.killAgent() // so that no round is under way
+	claimInTurn(t, w, c.BackupURL, "original", "copy")
+	c.restartAgent("")
+	stored := backup.Cluster{Name: "shop", UID: c.id.UID}
+	segments, err := store.Segments(t.Context(), stored)
+	require.NoError(t, err)
+	own := segments[len(segments)-1]
+	restore := func() error {
+		req := message.ReconstructRequest{ClusterRef: message.ClusterRef{Cluster: "shop", UID: c.id.UID}, As: "other", Through: own.Last}
+		_, err := call(c.machine, api.Reconstruct, req)
+		return err
+	}
+	require.NoError(t, restore())
+
+	theirs, contents := own, backup.Contents{}
+	for i := own.After.Index + 1; i <= own.Last.Index; i++ {
+		contents.Entries = append(contents.Entries, walfile.Entry{Position: fleet.Position{Term: own.Last.Term, Index: i}, Payload: []byte("theirs")}.Marshal())
+	}
+	theirs.At = own.At.Add(time.Second)
+	require.NoError(t, store.PutSegment(t.Context(), stored, &theirs, contents))
+	require.ErrorContains(t, restore(), "two histories")
+}

@@ -146,6 +146,9 @@ func (a *agent) fetchOrigin(ctx context.Context, id fleet.Identity, scratch stri
 
 // addSegments gives a replay the chain's entries up to a moment, if that is set, and no further than last.
 func addSegments(ctx context.Context, store *backup.Store, c backup.Cluster, chain backup.Chain, to fleet.Moment, last fleet.Index, replay *etcddir.Replay) error {
+	if err := store.CheckRivals(ctx, c, chain); err != nil {
+		return err
+	}
 	var known backup.Mark
 	if chain.Base.Key != "" {
 		known = backup.Mark{Index: chain.Base.Applied.Index, At: chain.Base.At}

@@ -160,8 +160,7 @@ func TestASoundCopyThatClaimsTheStoreBeforeItsRebuildServesAgain(t *testing.T) {
 	h.create()
 	h.awaitArchived(h.put(h.members(), "early"))
 	h.savedRows()
-	h.stop[h.operator]()
-	h.turnOff()
+	etcd := h.members()
 	store, err := backup.Open(t.Context(), h.store)
 	require.NoError(t, err)
 	defer store.Close()
@@ -169,6 +168,9 @@ func TestASoundCopyThatClaimsTheStoreBeforeItsRebuildServesAgain(t *testing.T) {
 	require.Len(t, owners, 1)
 	store.WriteAs(fleet.ID(filepath.Base(filepath.Dir(owners[0]))), "copy")
 	require.NoError(t, store.Claim(t.Context(), "the original is gone")) // as an operator does before it finds its ledger down
+	h.put(etcd, "unarchived")
+	h.stop[h.operator]()
+	h.turnOff()
 
 	require.NoError(t, os.RemoveAll(filepath.Join(h.operator, "ledger")))
 	h.stop[h.operator] = h.serve(h.operator, "--installation", "copy", "--lease", "2s")
@@ -177,7 +179,7 @@ func TestASoundCopyThatClaimsTheStoreBeforeItsRebuildServesAgain(t *testing.T) {
 		h.mustRun(t, "ledger", "rebuild", "--accept-data-loss", "--reason", "it was not copied")
 	})
 	h.await(message.Healthy, 1)
-	h.awaitOnlyKeys(h.members(), "early")
+	h.awaitOnlyKeys(h.members(), "early", "unarchived")
 	h.awaitArchived(h.put(h.members(), "afterwards"))
 }
 

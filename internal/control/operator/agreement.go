@@ -27,19 +27,26 @@ func (o *Operator) followerAgrees(ctx context.Context, c fleet.Cluster, leader f
 	return err == nil && !awaits
 }
 
-// sealedLogAgrees reports whether a blocked cluster has committed the very entry that the store ends at, damaged objects
-// included. Every recovery keeps a committed entry, so one log that has it is enough.
+// sealedLogAgrees reports whether a blocked cluster's recovery will keep the very entry that the store ends at, damaged
+// objects included. It tells the store so, since the next leader's log may begin after that entry.
 func (o *Operator) sealedLogAgrees(ctx context.Context, c fleet.Cluster, end fleet.Position) bool {
-	b := c.Blocked
-	if b == nil || b.Source == "" || b.Superseded || b.Disputed || b.Guaranteed.Compare(end) < 0 {
+	b, stored := c.Blocked, backup.Cluster{Name: c.Spec.Name, UID: c.UID}
+	if b == nil || b.Source == "" || b.Superseded || b.Disputed {
 		return false
 	}
-	if left, err := o.backups.Ending(ctx, backup.Account{Cluster: backup.Cluster{Name: c.Spec.Name, UID: c.UID}}); err != nil || left.Last != end {
+	if left, err := o.backups.Ending(ctx, backup.Account{Cluster: stored}); err != nil || left.Last != end {
 		return false
 	}
-	return slices.ContainsFunc(c.Members, func(m fleet.Member) bool {
+	agrees := func(m fleet.Member) bool {
 		req := api.CompareLogRequest{VolumeRef: message.VolumeRef{UID: c.UID, Volume: m.Volume}, End: end, Committed: b.Guaranteed}
 		_, err := ask(ctx, archiveTimeout, api.CompareLog, o.Agents, o.hints.machine(m.Machine).Agent, req)
 		return err == nil
-	})
+	}
+	var kept bool
+	if end.Index <= b.Guaranteed.Index { // every recovery keeps a committed entry
+		kept = slices.ContainsFunc(c.Members, agrees)
+	} else { // a log seldom says that its last entry was committed, but no source can lack one that all have
+		kept = len(c.Members) > 0 && !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return !agrees(m) })
+	}
+	return kept && o.backups.NoteSameHistory(ctx, stored) == nil
 }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,22 +32,25 @@ func TestAFollowerComparesTheStoreForALeaderThatIsTooNew(t *testing.T) {
 	}
 }
 
-func TestABlockEndsOnlyIfASealedLogHasCommittedTheStoresLastEntry(t *testing.T) {
+func TestABlockEndsOnlyIfARecoveryWillKeepTheStoresLastEntry(t *testing.T) {
 	t.Parallel()
-	short := fleet.Position{Term: takenEnd.Term, Index: takenEnd.Index - 1}
+	uncommitted := func(c *fleet.Cluster) { c.Blocked.Guaranteed.Index-- }
+	one, all := []fleet.VolumeID{"a.3"}, []fleet.VolumeID{"a.1", "a.2", "a.3"}
 	for name, test := range map[string]struct {
-		change        func(*fleet.Cluster)
-		agrees, freed bool
+		change func(*fleet.Cluster)
+		agree  []fleet.VolumeID
+		freed  bool
 	}{
-		"one has":                   {func(*fleet.Cluster) {}, true, true},
-		"none has":                  {func(*fleet.Cluster) {}, false, false},
-		"it may not have committed": {func(c *fleet.Cluster) { c.Blocked.Guaranteed = short }, true, false},
-		"a person has chosen":       {func(c *fleet.Cluster) { c.Override = new(fleet.Override) }, true, false},
-		"it is paused":              {func(c *fleet.Cluster) { c.Pause = &fleet.Pause{Until: time.Now().Add(time.Hour)} }, true, false},
+		"one log has it committed": {func(*fleet.Cluster) {}, one, true},
+		"none has it":              {func(*fleet.Cluster) {}, nil, false},
+		"all have it uncommitted":  {uncommitted, all, true},
+		"most have it uncommitted": {uncommitted, all[1:], false},
+		"a person has chosen":      {func(c *fleet.Cluster) { c.Override = new(fleet.Override) }, all, false},
+		"it is paused":             {func(c *fleet.Cluster) { c.Pause = &fleet.Pause{Until: time.Now().Add(time.Hour)} }, all, false},
 	} {
 		o := takeOver(t)
 		api.CompareLog.Handle(o.mux, func(_ context.Context, req api.CompareLogRequest) (none rpc.None, _ error) {
-			if test.agrees && req.Volume == "a.3" && req.End == takenEnd {
+			if slices.Contains(test.agree, req.Volume) && req.End == takenEnd {
 				return none, nil
 			}
 			return none, fleet.Refuse(fleet.Behind, "its log does not show it")
@@ -58,5 +62,6 @@ func TestABlockEndsOnlyIfASealedLogHasCommittedTheStoresLastEntry(t *testing.T) 
 		}))
 		require.NoError(t, o.compareOneWithStore(t.Context(), "a"))
 		require.Equal(t, test.freed, !o.bed.Record("a").BehindStore(), name)
+		require.Equal(t, test.freed, o.backups.NeverDoubted(t.Context(), takenCluster), name)
 	}
 }

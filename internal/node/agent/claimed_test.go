@@ -103,15 +103,13 @@ func TestAnotherHistoryInAClaimedStoreIsReportedAtOnce(t *testing.T) {
 	w.eventually("it is reported", func() bool { return w.operators[0].hint(c.id.Volume).Unarchived })
 }
 
-func TestASealedLogAgreesOnlyWithItsOwnCommittedEntry(t *testing.T) {
+func TestASealedLogAgreesOnlyWithItsOwnEntry(t *testing.T) {
 	w := newWorld(t)
 	c, store := archiving(t, w)
 	c.write(3)
 	c.flush()
 	c.seal()
-	c.killAgent() // so that no round is under way
-	claimInTurn(t, w, c.BackupURL, "original", "copy")
-	c.restartAgent("")
+	c.restartAgent("") // so that no round is under way
 	stored := backup.Cluster{Name: "shop", UID: c.id.UID}
 	segments, err := store.Segments(t.Context(), stored)
 	require.NoError(t, err)
@@ -120,12 +118,8 @@ func TestASealedLogAgreesOnlyWithItsOwnCommittedEntry(t *testing.T) {
 		_, err := call(c.machine, api.CompareLog, api.CompareLogRequest{VolumeRef: message.VolumeRef{UID: c.id.UID, Volume: c.id.Volume}, End: end, Committed: committed})
 		return err
 	}
-	agreed := func() bool {
-		notes, _ := filepath.Glob(filepath.Join(c.BackupURL, "shop", "*.agrees-copy-*"))
-		return len(notes) > 0
-	}
 	before := fleet.Position{Term: own.Last.Term, Index: own.Last.Index - 1}
-	refused(t, fleet.Behind, compare(own.Last, before))
+	refused(t, fleet.Behind, compare(fleet.Position{Term: own.Last.Term, Index: 1 << 20}, before))
 	refused(t, fleet.Behind, compare(own.Last, fleet.Position{Term: own.Last.Term + 1, Index: own.Last.Index}))
 	refused(t, fleet.Mismatch, compare(before, own.Last))
 
@@ -134,11 +128,9 @@ func TestASealedLogAgreesOnlyWithItsOwnCommittedEntry(t *testing.T) {
 	twin := backup.Segment{After: before, Last: own.Last, At: time.Now().Add(-time.Hour)}
 	require.NoError(t, store.PutSegment(t.Context(), stored, &twin, backup.Contents{Entries: [][]byte{walfile.Entry{Position: own.Last, Payload: []byte("theirs")}.Marshal()}}))
 	refused(t, fleet.Diverged, compare(own.Last, own.Last))
-	require.False(t, agreed())
 
 	require.NoError(t, errors.Join(os.RemoveAll(archive), os.Rename(away, archive)))
 	require.NoError(t, compare(own.Last, own.Last))
-	require.True(t, agreed())
 }
 
 func TestNoRestoreTakesASegmentThatAFormerOwnerLeft(t *testing.T) {

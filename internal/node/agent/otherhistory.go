@@ -73,7 +73,7 @@ func (a *agent) compareLog(ctx context.Context, req api.CompareLogRequest) (none
 		return none, err
 	}
 	c, dir := backup.Cluster{Name: req.Volume.Cluster(), UID: req.UID}, volume.DataDir(a.Machine.Volume(req.Volume))
-	if req.End.Index <= log.Base.Index || req.End.Index > req.Committed.Index || !log.Has(req.End) || !log.Has(req.Committed) {
+	if req.End.Index <= log.Base.Index || !log.Has(req.End) || !log.Has(req.Committed) {
 		return none, otherHistory(fleet.Behind, c, req.End)
 	}
 	var end storeEnd
@@ -87,10 +87,7 @@ func (a *agent) compareLog(ctx context.Context, req api.CompareLogRequest) (none
 			return none, otherHistory(fleet.Behind, c, req.End)
 		}
 	}
-	if err := log.agreesWith(ctx, store, c, end.lastSegment()); err != nil {
-		return none, err
-	}
-	return none, store.NoteSameHistory(ctx, c)
+	return none, log.agreesWith(ctx, store, c, end.lastSegment())
 }
 
 func (e storeEnd) compare(ctx context.Context, store *backup.Store, c backup.Cluster, dir string) error {

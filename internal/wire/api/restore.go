@@ -18,8 +18,8 @@ var (
 	FlushArchive = rpc.New[fleet.Identity, rpc.None]("agent/flush-archive", pki.Operator)
 	// FillArchive uploads what a volume or a mirror has of a gap, and returns the entry at which the gap then ends.
 	FillArchive = rpc.New[FillArchiveRequest, fleet.Position]("agent/fill-archive", pki.Operator)
-	// CompareLog refuses unless a volume's log shows the store's last entry to be a committed one of its own. It then
-	// tells the store so. The member need not run.
+	// CompareLog refuses unless a volume's log has both of the request's entries, and the store's last is the same as
+	// its own. The member need not run.
 	CompareLog = rpc.New[CompareLogRequest, rpc.None]("agent/compare-log", pki.Operator)
 	// NoteArchived tells a member how far its cluster's log is in the store. It holds the rest back.
 	NoteArchived = rpc.New[ArchivedRequest, ArchivedReply]("member/archived", pki.Agent)

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/lease/leasehttp"
 	"google.golang.org/protobuf/proto"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
 )
 
@@ -82,21 +83,24 @@ func (m *member) forwardedRenewal(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
-	if m.node.awaitOffered(r.Context()) != nil {
-		return
+	if m.node.awaitPromised(r.Context()) == nil {
+		leasehttp.NewHandler(m.lessor, func() <-chan struct{} { return m.node.ApplyWait(0) }).ServeHTTP(w, r)
 	}
-	applied := m.node.ApplyWaitCommit()
-	select {
-	case <-applied:
-		leasehttp.NewHandler(m.lessor, func() <-chan struct{} { return applied }).ServeHTTP(w, r)
-	case <-r.Context().Done():
+}
+
+// awaitPromised returns when a leader has applied all that any member may have told a client of. It asks Raft, since
+// etcd hears of a commit only as it is handed the entries, a megabyte for each sync, and the followers hear of it at once.
+func (n *node) awaitPromised(ctx context.Context) error {
+	if err := n.awaitOffered(ctx); err != nil {
+		return err
 	}
+	return n.awaitApplied(ctx, fleet.Index(raftStatus().GetCommit()))
 }
 
 // forwardedTimeLeft is the leader's part of trueTimeLeft.
 func (m *member) forwardedTimeLeft(etcds http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if err := cmp.Or(m.node.awaitOffered(r.Context()), m.awaitSettled(r.Context())); err != nil {
+		if err := cmp.Or(m.node.awaitPromised(r.Context()), m.awaitSettled(r.Context())); err != nil {
 			http.Error(w, err.Error(), http.StatusRequestTimeout)
 			return
 		}

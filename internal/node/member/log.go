@@ -113,6 +113,9 @@ func (l *mirroredLog) SaveSnap(snapshot *raftpb.Snapshot) error {
 	return l.Storage.SaveSnap(withoutJoiner(snapshot, l.self, known()))
 }
 
+// awaitDisk is a variable so that a test can make the disk slow.
+var awaitDisk = threads.Block
+
 func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) error {
 	defer l.port.unsaved.endSave()
 	if !raft.IsEmptyHardState(hard) {
@@ -141,7 +144,7 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 		saveEverywhere = l.set.Save
 	}
 	err = saveEverywhere(save, func() error {
-		if err := threads.Block(func() error { return l.Storage.Save(hard, entries) }); err != nil || save.Config == nil {
+		if err := awaitDisk(func() error { return l.Storage.Save(hard, entries) }); err != nil || save.Config == nil {
 			return err
 		}
 		return l.Sync() // a boot ignores the snapshot until the commit index is on disk too

@@ -132,7 +132,10 @@ func ledgerRebuildCommand(g *globals) *cobra.Command {
 				return g.try(err, "ledger status")
 			}
 			return g.print(cmd, rebuilt, func(w io.Writer) {
-				fmt.Fprintf(w, "Rebuilt the ledger on %s, with %s. The other operators join it by themselves.\n", rebuilt.Operator, counted(rebuilt.Clusters, "cluster"))
+				fmt.Fprintf(w, "Rebuilt the ledger on %s, with %s.\n", rebuilt.Operator, counted(rebuilt.Clusters, "cluster"))
+				if len(rebuilt.Unjoined) > 0 {
+					fmt.Fprintf(w, "These operators don't have it yet, and join by themselves when they can: %s.\n", firstFew(rebuilt.Unjoined, namesShown))
+				}
 				if len(rebuilt.WithoutSpec) > 0 {
 					fmt.Fprintf(w, "Known only from their volumes or backups: %s.\n", firstFew(rebuilt.WithoutSpec, namesShown))
 				}

@@ -6,8 +6,8 @@
 
 **Cause.** A rebuild drops the places, and the first new set has only the holders that have taken a floor. The machines were asked for that, and the store was not. It joined a second later, but a change needs two places of the old set.
 
-**Fix.** A rebuilt ledger asks the store too before it chooses, and waits for it as long as for a machine.
+**Fix.** A rebuilt ledger asks the store too before it chooses, and waits for it as long as any later call does. The first fix waited only as long as for a machine, so a store that took over a second still joined late.
 
-**Cost.** A store that hangs delays a rebuild by a second. One that takes longer than that still joins late.
+**Cost.** A store that hangs delays a rebuild by 15 s.
 
-**Test.** `ledger` `TestTheStoreIsAmongARebuiltLedgersFirstPlaces`, which fails without the fix.
+**Test.** `ledger` `TestTheStoreIsAmongARebuiltLedgersFirstPlaces`, which fails without either fix. It reads the first set that was ever written.

@@ -96,9 +96,13 @@ func (r *replica) waiting() *Wait {
 // before the first is stopped here, by the floors of those that it would choose.
 func (c *confirmation) chooseFirst(ctx context.Context, v view) error {
 	if len(v.places.Now) == 0 && c.store.surveyor.Scheduler != nil {
-		brief, cancel := context.WithTimeout(ctx, 3*c.store.holderTimeout)
+		forStore := c.store.holderTimeout
+		if c.epoch != 0 { // a rebuild is in no hurry, so the store has as long as any later call gives it
+			forStore = max(forStore, callTimeout)
+		}
+		brief, cancel := context.WithTimeout(ctx, 2*c.store.holderTimeout+forStore)
 		defer cancel()
-		_, _ = c.choose(brief) // keepChoosing tries again
+		_, _ = c.choose(brief, forStore) // keepChoosing tries again
 	}
 	_, err := c.judge(ctx)
 	return err
@@ -111,7 +115,7 @@ func (c *confirmation) keepChoosing(ctx context.Context) {
 		if !leads(c.server) {
 			continue
 		}
-		machines, err := c.choose(ctx)
+		machines, err := c.choose(ctx, c.store.holderTimeout)
 		if err != nil {
 			slog.Debug("the places that hold the ledger's floor were not chosen", "error", err)
 		}
@@ -120,7 +124,8 @@ func (c *confirmation) keepChoosing(ctx context.Context) {
 }
 
 // choose takes the record one change nearer to the set that the fleet should have. It returns the number of machines.
-func (c *confirmation) choose(ctx context.Context) (int, error) {
+// forStore is how long a rebuilt ledger's first set waits for the backup store.
+func (c *confirmation) choose(ctx context.Context, forStore time.Duration) (int, error) {
 	s := c.store
 	machines, err := s.surveyor.Scheduler.Machines(ctx)
 	if err != nil {
@@ -150,7 +155,7 @@ func (c *confirmation) choose(ctx context.Context) (int, error) {
 			}
 		}
 		// A rebuilt ledger has clusters at once. If two zones died before the store was a place, it could never become one.
-		brief, cancel := context.WithTimeout(ctx, s.holderTimeout)
+		brief, cancel := context.WithTimeout(ctx, forStore)
 		defer cancel()
 		if v.places.Since == 0 && v.history.Floor().Rebuilds() > 0 && site.Store {
 			c.call(brief, &called, place.TheStore, "", o, 0)

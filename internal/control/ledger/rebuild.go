@@ -53,10 +53,13 @@ type Rebuilt struct {
 	Unproved    []fleet.ClusterName `json:"unproved"`
 	// StoreUnread is set if the backup store could not be read.
 	StoreUnread bool `json:"storeUnread,omitempty"`
+	// Unjoined are the operators that don't have the new ledger yet.
+	Unjoined []fleet.OperatorID `json:"unjoined,omitempty"`
 }
 
-// rebuild returns once the new ledger answers, so that the person's next command finds it.
+// rebuild returns once the new ledger answers, so that the person's next command finds it, and the operators in reach have it.
 func (s *Store) rebuild(ctx context.Context, req RebuildRequest) (Rebuilt, error) {
+	heard := s.replica.answers.all()
 	out, err := s.replaceLedger(ctx, req)
 	if err != nil {
 		return Rebuilt{}, err
@@ -64,6 +67,7 @@ func (s *Store) rebuild(ctx context.Context, req RebuildRequest) (Rebuilt, error
 	if err := s.sync(ctx); err != nil { // the rebuild stands, and must not be reported as one to repeat
 		slog.Warn("the ledger was rebuilt, and does not answer yet", "error", err)
 	}
+	out.Unjoined = s.awaitJoined(ctx, out.Generation, heard)
 	return out, nil
 }
 

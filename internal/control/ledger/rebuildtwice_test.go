@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/place"
 	"requorum/internal/wire/api"
 )
 
@@ -74,10 +73,8 @@ func rebuildTwice(t *testing.T, between func(*site)) {
 func TestARebuildOutbidsTheSealsOfAnUnfinishedTakeover(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3, 3)
-	s.stop(s.all()...)
-	for i, c := range s.configs {
-		require.NoError(t, os.RemoveAll(c.Dir))
-		require.NoError(t, os.Remove(c.Dir+".held"))
+	s.loseEveryDisk()
+	for i := range s.holders {
 		_, err := s.holders[i].Load().Claim(t.Context(), api.ClaimRequest{Seal: fleet.Epoch(generationAfter(0, time.Now().Add(time.Hour), 0))})
 		require.NoError(t, err)
 	}
@@ -85,21 +82,4 @@ func TestARebuildOutbidsTheSealsOfAnUnfinishedTakeover(t *testing.T) {
 	require.NoError(t, (&heldBed{bed: s.bed}).rebuild(RebuildRequest{Reason: "every disk is lost"}))
 	s.whole()
 	s.settles(4)
-}
-
-// Without it, the loss of two zones in the next second would stop the ledger for good.
-func TestTheStoreIsAmongARebuiltLedgersFirstPlaces(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 3, 3)
-	s.stop(s.all()...)
-	for _, c := range s.configs {
-		require.NoError(t, os.RemoveAll(c.Dir))
-		require.NoError(t, os.Remove(c.Dir+".held"))
-	}
-	s.start(0)
-	require.NoError(t, (&heldBed{bed: s.bed}).rebuild(RebuildRequest{Reason: "every disk is lost", ConfirmedStopped: true}))
-	s.has(0)
-	first, _, err := get[places](t.Context(), s.stores[0], placesKey)
-	require.NoError(t, err)
-	require.True(t, first.Now.Has(place.TheStore), first.Now)
 }

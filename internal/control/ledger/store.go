@@ -59,8 +59,8 @@ type Config struct {
 	holderTimeout time.Duration
 	// storeTimeout, if set, replaces only that one.
 	storeTimeout time.Duration
-	// dropAfter and history, if set, replace those constants.
-	dropAfter, history time.Duration
+	// dropAfter, history and joinWithin, if set, replace those constants.
+	dropAfter, history, joinWithin time.Duration
 	// conditional, if set, replaces the verdict of Backups.
 	conditional func() (bool, error)
 	// beforeEtcd, if set, lets a test delay each start of etcd.
@@ -95,7 +95,7 @@ type Store struct {
 	rebuilds atomic.Uint32
 	numbered lastNumber
 	// holderTimeout bounds a call to a machine that holds the ledger's floor, and storeTimeout one to the backup store.
-	holderTimeout, storeTimeout, dropAfter, history time.Duration
+	holderTimeout, storeTimeout, dropAfter, history, joinWithin time.Duration
 	// own is this operator as a holder. Its file is beside the replica's directory, so that it stays if only that is put back.
 	own       *holder.Holder
 	chains    chains
@@ -128,7 +128,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	s.lease, s.zones = cfg.Lease, cfg.Zones
 	s.held, s.holderTimeout, s.storeTimeout = newHeld(), cmp.Or(cfg.holderTimeout, holderTimeout), cmp.Or(cfg.storeTimeout, cfg.holderTimeout, storeTimeout)
 	r.confirm, r.cache.held = s.keepConfirmed, s.held
-	s.dropAfter, s.history = cmp.Or(cfg.dropAfter, dropAfter), cmp.Or(cfg.history, history)
+	s.dropAfter, s.history, s.joinWithin = cmp.Or(cfg.dropAfter, dropAfter), cmp.Or(cfg.history, history), cmp.Or(cfg.joinWithin, joinWithin)
 	if s.conditional = cfg.conditional; s.conditional == nil {
 		s.conditional = cfg.Backups.Conditional
 	}

@@ -137,6 +137,9 @@ func (s *Server) orderDeletion(ctx context.Context, req api.DeleteRequest, backe
 		c.Deleting, c.ConfirmedStopped = true, c.ConfirmedStopped || req.ConfirmedStopped
 		return changed, nil
 	}, aboutSpec) // whoever has applied it since takes it to be there
+	if err == nil {
+		err = s.keepDeletion(ctx, req.Cluster, req.UID)
+	}
 	if fleet.ReasonOf(err) == fleet.NotFound {
 		err = nil // an earlier copy of this call got there
 	}

@@ -105,7 +105,11 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 	}
 	var all []Holding
 	for _, c := range archived {
-		all = append(all, Holding{Cluster: c, LeaseBound: objects.leaseBound(c), Behind: s.behind(ctx, c, objects)})
+		h := Holding{Cluster: c, LeaseBound: objects.leaseBound(c), Behind: s.behind(ctx, c, objects)}
+		if h.Deleting, err = s.orderedDeleted(ctx, c, objects); err != nil {
+			return nil, err
+		}
+		all = append(all, h)
 	}
 	for _, uid := range uids {
 		h := Holding{Cluster: Cluster{name, uid}, LeaseBound: objects.leaseBound(Cluster{name, uid})}

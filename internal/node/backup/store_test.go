@@ -65,6 +65,12 @@ func contract(t *testing.T, s *Store) {
 		held, err := s.Holdings(t.Context(), archived.Name)
 		require.NoError(t, err)
 		require.Equal(t, []Holding{{Cluster: archived}}, held)
+		deleting := fleet.NewCluster(archived.UID, fleet.Spec{Name: archived.Name})
+		deleting.Deleting = true
+		require.NoError(t, s.PutSpec(t.Context(), fleet.RecordCopy{Record: deleting}))
+		held, err = s.Holdings(t.Context(), archived.Name)
+		require.NoError(t, err)
+		require.Equal(t, []Holding{{Cluster: archived, Deleting: true}}, held)
 
 		_, err = s.Erase(t.Context(), archived)
 		require.NoError(t, err)

@@ -69,6 +69,13 @@ func (s *Server) revoke(ctx context.Context, id pki.Identity, withClients bool) 
 	}
 	cut.Revoked = settings.Revoked
 	untold := s.tellMachines(ctx, id, revoked, settings.Revoked)
+	if id.Role == pki.Admin {
+		brief, cancel := context.WithTimeout(ctx, listingFlushTimeout)
+		defer cancel()
+		if err := s.Store.ShareRevokedAdmins(brief, revoked); err != nil { // each operator's round tries again
+			slog.Warn("the backup store has yet to hear of a revocation", "identity", id, "error", err)
+		}
+	}
 	if id.Role == pki.Key || withClients {
 		brief, cancel := context.WithTimeout(ctx, flushTimeout)
 		defer cancel()

@@ -246,6 +246,9 @@ func (s *Store) mayRebuild(ctx context.Context, req RebuildRequest) error {
 		return fleet.Refuse(fleet.OutOfReach, "%v don't answer, and may be running the ledger elsewhere or have disks for `requorum ledger rescue`: "+
 			"start them, or add --confirm-stopped if they can't run", absent)
 	}
+	if isMinority(len(r.peers)-len(absent), len(r.peers)) {
+		return s.askStore(ctx, rpc.Caller(ctx))
+	}
 	return ctx.Err()
 }
 

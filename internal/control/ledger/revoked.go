@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -102,4 +104,50 @@ func (s *Store) rebuildUnlessRevoked(ctx context.Context, req RebuildRequest) (R
 		return Rebuilt{}, err
 	}
 	return s.rebuild(ctx, req)
+}
+
+// tagOf is the name under which the backup store lists a revoked admin.
+func (s *Store) tagOf(identity string) (string, error) {
+	secret, err := s.authority.Secret("the revocation of " + strings.ToLower(identity))
+	return hex.EncodeToString(secret), err
+}
+
+// ShareRevokedAdmins tells the backup store of the admins on a list.
+func (s *Store) ShareRevokedAdmins(ctx context.Context, revoked pki.Revoked) error {
+	var tags []string
+	for _, identity := range revoked {
+		if s.authority != nil && strings.HasPrefix(identity, pki.Identity{Role: pki.Admin}.String()) {
+			tag, err := s.tagOf(identity)
+			if err != nil {
+				return err
+			}
+			tags = append(tags, tag)
+		}
+	}
+	if len(tags) == 0 || s.surveyor.Backups == nil {
+		return nil
+	}
+	return s.surveyor.Backups.NoteRevokedAdmins(ctx, s.surveyor.Fleet, tags)
+}
+
+// askStore is for a rebuild while most operators are absent. They may be running a sound ledger that has revoked the caller,
+// and which the rebuild would end as soon as they heard of it.
+func (s *Store) askStore(ctx context.Context, caller pki.Identity) error {
+	if s.authority == nil || s.surveyor.Backups == nil {
+		return nil
+	}
+	tag, err := s.tagOf(caller.String())
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	switch revoked, err := s.surveyor.Backups.HasRevokedAdmin(ctx, s.surveyor.Fleet, tag); {
+	case revoked:
+		return fleet.Refuse(fleet.Denied, "%s was revoked", caller)
+	case err != nil:
+		return fleet.Refuse(fleet.OutOfReach, "neither most operators nor the backup store answer, so %s can't tell who has been revoked: "+
+			"start the others, on empty disks if need be, or bring the store back. If that is lost for good, put an empty one in its place (%v)", s.replica.self, err)
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/known"
+	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -81,13 +83,15 @@ func TestARebuiltLedgerDoesNotClaimToListAllThatAnAdminFetched(t *testing.T) {
 	b.configs[0].Scheduler, b.configs[0].Lease = onlyMachines{}, time.Second
 	b.wipe(0)
 	b.start(0)
-	remote := Remote{rpc.NewClient(b.credentials(pki.Admin, "ada"), pki.Operator), []string{b.configs[0].Peers["op0"]}}
-	_, err := remote.Rebuild(t.Context(), RebuildRequest{Reason: "its disk burned"})
-	require.NoError(t, err)
+	require.Nil(t, b.rebuildAs("ada"))
 	b.ready(0)
 	for life, want := range map[time.Duration]bool{pki.DefaultLife: false, 0: true} {
-		_, whole, err := b.stores[0].FetchedBy(t.Context(), "eve", life)
-		require.NoError(t, err)
+		var whole bool
+		require.EventuallyWithT(t, func(c *assert.CollectT) { // a read can time out, but its answer is judged once
+			var err error
+			_, whole, err = b.stores[0].FetchedBy(t.Context(), "eve", life)
+			require.NoError(c, err)
+		}, patience, 10*time.Millisecond)
 		require.Equal(t, want, whole, life)
 	}
 }
@@ -114,26 +118,79 @@ func TestWithNoLedgerMostOperatorsMustSayThatAPersonIsNotRevoked(t *testing.T) {
 	}, 2*time.Minute, 50*time.Millisecond)
 }
 
-func TestAnAdminCannotRebuildWhereNobodyHasHeardOfTheirRevocation(t *testing.T) {
-	t.Parallel()
+// missedRevocation leaves op0 running alone, with a backup store. Only the others' disks know that eve was revoked.
+func missedRevocation(t *testing.T, tellStore bool) (_ *bed, store string) {
+	backups, store := markedStore(t)
 	b := newBed(t, 3)
+	for i := range b.configs {
+		b.configs[i].Backups, b.configs[i].Authority = backups, b.authority
+	}
 	b.configs[0].Scheduler, b.configs[0].Lease = onlyMachines{}, time.Second
 	b.start(0, 1, 2)
 	b.ready(0, 1, 2)
 	b.stop(0)
+	revoked := pki.Revoked{"admin/Eve"}
 	require.EventuallyWithT(t, func(c *assert.CollectT) { // the leader may have been op0
-		require.NoError(c, b.stores[1].UpdateSettings(t.Context(), func(s *fleet.Settings) { s.Revoked = []string{"admin/eve"} }))
+		require.NoError(c, b.stores[1].UpdateSettings(t.Context(), func(s *fleet.Settings) { s.Revoked = revoked }))
 	}, 2*time.Minute, 50*time.Millisecond)
+	if tellStore {
+		require.NoError(t, b.stores[1].ShareRevokedAdmins(t.Context(), revoked))
+	}
 	b.stop(1, 2)
 	b.start(0)
-	eve := Remote{rpc.NewClient(b.credentials(pki.Admin, "eve"), pki.Operator), []string{b.configs[0].Peers["op0"]}}
-	var result error
-	require.EventuallyWithT(t, func(c *assert.CollectT) { // op0 may be slow to answer
-		_, err := eve.Rebuild(t.Context(), RebuildRequest{Reason: "mine", ConfirmedStopped: true})
-		if fleet.ReasonOf(err) != fleet.Denied {
+	return b, store
+}
+
+// rebuildAs returns op0's refusal, if any. It asks again if a call fails, as on a starved host.
+func (b *bed) rebuildAs(admin string) (refusal *fleet.Refusal) {
+	remote := Remote{rpc.NewClient(b.credentials(pki.Admin, admin), pki.Operator), []string{b.configs[0].Peers["op0"]}}
+	require.EventuallyWithT(b.t, func(c *assert.CollectT) {
+		if _, err := remote.Rebuild(b.t.Context(), RebuildRequest{Reason: "the others are gone", ConfirmedStopped: true}); !errors.As(err, &refusal) {
 			require.NoError(c, err)
-			result = errors.New("a revoked admin rebuilt the ledger")
 		}
-	}, 2*time.Minute, 50*time.Millisecond)
+	}, 3*time.Minute, 50*time.Millisecond)
+	return refusal
+}
+
+func TestARevokedAdminCannotEndTheLedgerAtAnOperatorThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	b, store := missedRevocation(t, true)
+	refusal := b.rebuildAs("eve")
+	require.True(t, refusal != nil && refusal.Reason == fleet.Denied, refusal)
+
+	own := filepath.Join(store, "~operators")
+	require.NoError(t, os.Rename(own, own+".away"))
+	require.Eventually(t, func() bool { return os.RemoveAll(own) == nil && os.WriteFile(own, nil, 0o600) == nil }, patience, time.Millisecond)
+	require.ErrorContains(t, b.rebuildAs("eve"), "can't tell who has been revoked")
+	require.Eventually(t, func() bool { return os.RemoveAll(own) == nil && os.Rename(own+".away", own) == nil }, patience, time.Millisecond)
+
+	b.start(1, 2)
+	b.whole()
+	require.Empty(t, b.stores[0].replica.notes.get().Seal.Distrust)
+}
+
+func TestALoneOperatorIsRebuiltByAnotherAdminAndOnAnEmptyStore(t *testing.T) {
+	t.Parallel()
+	b, _ := missedRevocation(t, true)
+	require.Nil(t, b.rebuildAs("ada"))
+
+	b.stop(0)
+	b.wipe(0)
+	var err error
+	b.configs[0].Backups, err = backup.Open(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	b.start(0)
+	require.Nil(t, b.rebuildAs("ada"))
+}
+
+// The store was down at the revocation, and has yet to hear of it.
+func TestAnAdminCannotRebuildWhereNobodyHasHeardOfTheirRevocation(t *testing.T) {
+	t.Parallel()
+	b, _ := missedRevocation(t, false)
+	result := errors.New("a revoked admin rebuilt the ledger")
+	if refusal := b.rebuildAs("eve"); refusal != nil {
+		require.Equal(t, fleet.Denied, refusal.Reason, refusal)
+		result = nil
+	}
 	known.Bug{Name: "a revoked admin rebuilds where nobody has heard", Symptom: "rebuilt the ledger"}.Always(t, result)
 }

@@ -32,7 +32,9 @@ func (o *Operator) keepStore(ctx context.Context) {
 		_, err := within(ctx, ownEvery, func(ctx context.Context) (rpc.None, error) { return rpc.None{}, o.ownStore(ctx) })
 		if err == nil {
 			_, err = within(ctx, ownEvery, func(ctx context.Context) (rpc.None, error) {
-				return rpc.None{}, errors.Join(o.store.ShareOverrides(ctx, ""), o.backups.NoteRevokedClients(ctx, o.Authority.Fleet(), o.store.CachedSettings().Revoked), o.store.ShareLostFleet(ctx))
+				revoked := o.store.CachedSettings().Revoked
+				return rpc.None{}, errors.Join(o.store.ShareOverrides(ctx, ""), o.backups.NoteRevokedClients(ctx, o.Authority.Fleet(), revoked),
+					o.store.ShareRevokedAdmins(ctx, revoked), o.store.ShareLostFleet(ctx))
 			})
 			err = errors.Join(err, o.checkConditions(ctx))
 		}

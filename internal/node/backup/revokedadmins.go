@@ -1,0 +1,29 @@
+package backup
+
+import (
+	"context"
+
+	"requorum/internal/core/fleet"
+)
+
+// An operator that is cut off from the others may have missed a revocation, so the store has an object for each revoked admin.
+// Its name is a tag that only operators can work out, since any machine may write here.
+
+func revokedAdminsPrefix(id fleet.ID) string { return operatorsPrefix(id) + "revoked-admins/" }
+
+// NoteRevokedAdmins adds the tags that the store lacks.
+func (s *Store) NoteRevokedAdmins(ctx context.Context, id fleet.ID, tags []string) error {
+	noted, err := s.objects(ctx, revokedAdminsPrefix(id))
+	for _, tag := range tags {
+		if key := revokedAdminsPrefix(id) + tag; err == nil && noted[key] == nil {
+			err = s.writeIfMarked(ctx, key, []byte("An admin was revoked, and may not rebuild the ledger.\n"))
+		}
+	}
+	return err
+}
+
+// HasRevokedAdmin needs no mark, since an empty store is claimed only after the ledger is rebuilt.
+func (s *Store) HasRevokedAdmin(ctx context.Context, id fleet.ID, tag string) (bool, error) {
+	noted, err := s.objects(ctx, revokedAdminsPrefix(id))
+	return noted[revokedAdminsPrefix(id)+tag] != nil, err
+}

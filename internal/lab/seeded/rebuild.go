@@ -253,7 +253,7 @@ func (w *world) prove() {
 		return
 	}
 	found := w.survey(ledgerHost)
-	found.EarlierRebuilds = w.hearsay.earlierRebuilds(l.rebuilds-1, found)
+	found.EarlierRebuilds, found.Version = w.hearsay.earlierRebuilds(l.rebuilds-1, found), int64(l.version)
 	if why := restate.ShowsOld(l.copy(), found); why != "" {
 		w.count("old ledger shown by two machines")
 		w.endLedger(l.copy(), why)

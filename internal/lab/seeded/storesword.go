@@ -17,7 +17,8 @@ var hearsayBlows = []fault{
 		w.loseStore()
 		deleteElsewhere(w, leader)
 	})},
-	{"ledger lost twice, with no word of the first rebuild", once(loseUnheard)},
+	{"ledger lost twice, with no word of the first rebuild", once(func(w *world, leader *process) { loseUnheard(w, leader, false) })},
+	{"ledger lost twice, with the first rebuild's override left", once(func(w *world, leader *process) { loseUnheard(w, leader, true) })},
 	{"ledger lost beside another copy's archive", once(loseBehindStore)},
 }
 
@@ -52,8 +53,9 @@ func (w *world) loseStore() {
 	w.lasting("the store's outage", func() { w.storeDown-- })
 }
 
-// loseUnheard loses a rebuilt ledger as it decides an override, which no volume then shows.
-func loseUnheard(w *world, leader *process) {
+// loseUnheard loses a rebuilt ledger as it decides an override, which no volume then shows. A disk may be left
+// from when that had only been accepted.
+func loseUnheard(w *world, leader *process, diskLeft bool) {
 	w.every(nil, proveEvery, w.prove)
 	w.hideMajority(leader)
 	loseLedger(w, aim{})
@@ -67,7 +69,11 @@ func loseUnheard(w *world, leader *process) {
 			w.hearsay.unheard, w.calmHeldUntil = true, w.now+3*w.mix.lease+20*time.Second
 			w.ledger.floors = fleet.Floors{}
 			w.restartOperators()
-			w.endLedger(fleet.RecordCopy{}, "it is lost")
+			var left fleet.RecordCopy
+			if i := slices.IndexFunc(w.ledger.past, func(c fleet.RecordCopy) bool { return c.Record.Override != nil }); diskLeft && i >= 0 {
+				left = w.ledger.past[i]
+			}
+			w.endLedger(left, "it is lost")
 			w.every(nil, 50*ms, func() {
 				if c := w.ledger.record; w.ledger.rebuilds > rebuilds && c.Phase == fleet.Opening && c.Generation <= used {
 					w.breach("one decision for each generation", "generation %d began, and a lost ledger had begun %d", c.Generation, used)

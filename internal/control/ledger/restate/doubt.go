@@ -108,6 +108,15 @@ func (r reading) planID(unread, lost []fleet.VolumeID) string {
 	return fmt.Sprintf("u%x", sum[:6])
 }
 
+// asAccepted returns the reading that an override's doubt is compared with. A running ledger that accepted one had read the store, and
+// taken its number. That stands while the store is away, even if the survey is a new leader's. The override can't open meanwhile.
+func (r reading) asAccepted(found Findings) reading {
+	if r.storeUnread && found.Version != 0 {
+		r.storeUnread, r.condemned = false, r.condemned || r.old.Unproved.Cause == fleet.Condemned
+	}
+	return r
+}
+
 // onlyLostSince reports whether all that has changed since a doubt is that some of its unread volumes are lost.
 func (r reading) onlyLostSince(was fleet.Block) bool {
 	wasUnread := func(v fleet.VolumeID) bool { return slices.Contains(was.Missing, v) }

@@ -72,3 +72,46 @@ func TestARebuildWithoutTheStoreUndoesNoWaitingDeletion(t *testing.T) {
 	require.Equal(t, fleet.Condemned, with(waiting, Findings{Volumes: volumes, Stored: []Stored{{UID: uid, Deleting: true}}}).Unproved.Cause)
 	require.Nil(t, with(waiting, Findings{Volumes: volumes}).Unproved, "no deletion was ordered")
 }
+
+// A new leader of the ledger remembers nothing of the store.
+func TestAnAcceptedOverrideStandsWhileTheStoreIsAway(t *testing.T) {
+	volumes := []Finding{holding(1, 1, 3), unread(2), unread(3)}
+	for name, stored := range map[string][]Stored{"of a plain doubt": nil, "of a deletion": {{UID: uid, Deleting: true}}} {
+		accepted := with(nameOnly, Findings{Volumes: volumes, Stored: stored})
+		accepted.Override = &fleet.Override{Plan: accepted.Unproved.Plan}
+		away := Findings{Volumes: volumes, StoreUnread: true, Version: 60}
+		require.Equal(t, accepted, with(accepted, away), name)
+
+		away.Volumes = []Finding{holding(1, 1, 3), holding(2, 2, 2), unread(3)}
+		require.Nil(t, with(accepted, away).Override, "%s: a volume has returned", name)
+		back := Findings{Volumes: volumes, Stored: stored, Version: 60, EarlierRebuilds: 1}
+		require.Nil(t, with(accepted, back).Override, "%s: another rebuild had its number", name)
+	}
+}
+
+// An override may have gone on from a backup, on volumes that nothing lists any more, and have left these as they were.
+func TestAClusterWhoseVotersAndMirrorsWereAllReadGoesOnWithoutTheStore(t *testing.T) {
+	a, mirror := mirrored(noted(holding(1, 1, 3), running(1, 3)))
+	found := Findings{Volumes: []Finding{a, holding(2, 1, 3), holding(3, 1, 3)}, Mirrors: []fleet.MirrorTestimony{mirror}}
+	require.Nil(t, with(nameOnly, found).Unproved)
+	for name, stored := range map[string]Stored{"an override": {UID: uid, Archived: 2}, "a deletion": {UID: uid, Deleting: true}} {
+		found.Stored = []Stored{stored}
+		require.NotNil(t, with(nameOnly, found).Unproved, "the same volumes, after %s", name)
+	}
+	found.Stored, found.StoreUnread = nil, true
+	var result error
+	if doubt := with(nameOnly, found).Unproved; doubt != nil {
+		result = errors.New(string(doubt.Cause))
+	}
+	known.Bug{Name: "a-rebuilt-ledger-waits-for-the-store", Symptom: string(fleet.StoreAway)}.Always(t, result)
+}
+
+// TestARebuildRevivesNoMajorityThatAnUnreadVoterReplaced has the past that looks the same.
+func TestAMirroredClusterThatLacksOneVolumeGoesOnAfterARebuild(t *testing.T) {
+	a, mirror := mirrored(noted(holding(1, 1, 3), running(1, 3)))
+	var result error
+	if doubt := with(nameOnly, Findings{Volumes: []Finding{a, holding(2, 1, 3), unread(3)}, Mirrors: []fleet.MirrorTestimony{mirror}}).Unproved; doubt != nil {
+		result = errors.New(doubt.Why)
+	}
+	known.Bug{Name: "a-rebuild-doubts-an-unsealed-mirror", Symptom: "one of its volumes is missing"}.Always(t, result)
+}

@@ -122,7 +122,7 @@ func (r reading) restate(found Findings) (fleet.Cluster, bool) {
 	doubt := r.doubt(found.showsOverrides(r.old.UID))
 	same := doubt != nil && r.old.Unproved != nil && doubt.Plan == r.old.Unproved.Plan
 	numbered := found.EarlierRebuilds.Above() <= r.old.Serial // or else the ledger that had the override may have used its number
-	if doubt != nil && r.old.Unproved != nil && r.old.Override != nil && numbered && (same || r.onlyLostSince(*r.old.Unproved)) {
+	if doubt != nil && r.old.Unproved != nil && r.old.Override != nil && numbered && (same || r.asAccepted(found).onlyLostSince(*r.old.Unproved)) {
 		r.old.Sighted = r.toRemember()
 		return r.old, true // the person accepted this very doubt, and the planner is carrying that out
 	}

@@ -15,3 +15,13 @@
 **What remains.** Only the floors count if the store was emptied in between, if the fleet is a copy that may not write there, or if an earlier release made the first rebuild. Nothing else then has the number. A cluster that a later namesake contests can be overridden without the store, since its block has room for one cause.
 
 **Tests.** `ledger` `TestASecondRebuildThatHearsNoFloorUsesNoGenerationOfTheFirst`, `restate` `TestARebuildThatHearsOfNoEarlierOneLeapsPastIt`, `backup` `TestEachRebuildKeepsANumberOfItsOwn`, and the blow "ledger lost twice, with no word of the first rebuild", with a weakened form under rule 16.
+
+## What remains can't be fixed by reading more
+
+With the store emptied and every floor out of reach, the second rebuild reads exactly what the first did, so any rule gives both one number. `ledger` `TestASecondRebuildOnAnEmptiedStoreUsesNoGenerationOfTheFirst` shows that, as an expected failure. Three ways round it were weighed:
+
+| option | why not |
+| --- | --- |
+| Add the clock, or a random number | A leap of one step costs an override 10¹⁴ revisions, so about 90 steps fit in what JSON readers keep exact. That is too few for minutes, and leaves a collision likely |
+| Block until every machine that may hold a floor is read | The list of machines is lost with the ledger, so the rebuild can't know whom it lacks |
+| Block on a store that has no trace of the fleet | That is how a lost store is replaced, and the first rebuild there looks the same |

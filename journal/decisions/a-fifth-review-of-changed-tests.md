@@ -68,3 +68,11 @@ All 47 tests that [the list](../../docs/reference/known-issues.md) names exist, 
 ## What followed
 
 Three of the races were mended. The silent member's test waits until the process has stopped, and `writeWithoutStore` takes the revision that the cluster shows. The expected failure of `TimeToLive` depends on timing, so a run that misses it no longer fails. The rest stands as above.
+
+The points about rebuilds were mended later.
+
+- Rule 10's mutant is back. It also takes out the refusal of an override without the store, which had hidden it. With only that refusal out, 8,000 seeds of its blow pass. `TestABoundOnLeasesIsNotKnownWithoutTheStore` fails if the guard alone goes.
+- Rule 16's two mutants are caught by their first blows again, at new seeds. The second is also kept on the newer blow.
+- The test of outrun voters requires a majority's seals on disk, before it tries a put.
+- The test of archived writes requires a record copy on each volume, before and after.
+- The test of what an admin fetched repeats a call that fails, and judges the first answer.

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,24 +36,38 @@ func (h smallHosts) takeFromStore(folder string) (giveBack func()) {
 	}
 }
 
+func (h smallHosts) shopVolumes() []string {
+	volumes, _ := filepath.Glob(filepath.Join(filepath.Dir(h.machines[0]), "*", "volumes", "shop.*")) // the pattern is valid
+	return volumes
+}
+
+// recordCopies requires each of shop's three volumes to have the record that came with its last lease.
+func (h smallHosts) recordCopies(t require.TestingT) (all []*fleet.RecordCopy) {
+	for _, dir := range h.shopVolumes() {
+		kept, err := volume.ReadRecordCopy(dir)
+		require.NoError(t, err)
+		require.NotNil(t, kept, dir)
+		all = append(all, kept)
+	}
+	require.Len(t, all, 3)
+	return all
+}
+
 func TestARebuildOpensNoClusterThatLacksItsArchivedWrites(t *testing.T) {
 	t.Parallel()
 	h := onSmallHosts(t, 11000)
 	h.create()
 	h.awaitArchived(h.put(h.members(), "early"))
 	h.run("backup", "shop")
+	h.eventually(func(t *assert.CollectT) { h.recordCopies(t) })
 	h.putBackAfter(func() { h.awaitArchived(h.put(h.members(), "original")) })
 	h.turnOn(h.machines...)
 	h.rebuild()
 	h.eventually(func(t *assert.CollectT) {
 		require.True(t, report[access.Explanation](t, h.user, "explain", "shop").Record.BehindStore())
 	})
-	volumes, _ := filepath.Glob(filepath.Join(filepath.Dir(h.machines[0]), "*", "volumes", "shop.*")) // the pattern is valid
-	require.Len(t, volumes, 3)
-	for _, dir := range volumes {
-		if kept, err := volume.ReadRecordCopy(dir); err == nil && kept != nil {
-			require.Less(t, kept.Version, int64(restate.VersionsPerGeneration), "the rebuilt ledger let it serve first")
-		}
+	for _, kept := range h.recordCopies(t) {
+		require.Less(t, kept.Version, int64(restate.VersionsPerGeneration), "the rebuilt ledger let it serve first")
 	}
 	h.eventually(func(t *assert.CollectT) {
 		h.mustRun(t, "restore", "shop", "--latest", "--accept-data-loss", "--reason", "the original had the clients")
@@ -100,11 +115,18 @@ func TestVotersThatALaterGenerationOutranTakeNoWritesAfterARebuild(t *testing.T)
 		out, _ := h.try("explain", "shop")
 		require.Contains(t, out, "no volume in reach has that")
 	})
+	h.eventually(func(t *assert.CollectT) { // a put can fail by chance, but a seal is for good
+		sealed := slices.DeleteFunc(h.shopVolumes(), func(dir string) bool {
+			m, refusal := volume.Read(dir)
+			return refusal != nil || m.SealedThrough < 1
+		})
+		require.GreaterOrEqual(t, len(sealed), fleet.Majority(3), "its voters renew each other's leases")
+	})
 	h.eventually(func(t *assert.CollectT) {
 		ctx, cancel := context.WithTimeout(h.t.Context(), 5*time.Second)
 		defer cancel()
 		_, err := etcd.Put(ctx, "early", "again")
-		require.Error(t, err, "its voters renew each other's leases")
+		require.Error(t, err)
 	})
 	h.await(message.Blocked, 1)
 }

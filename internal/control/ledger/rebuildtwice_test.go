@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,33 +10,45 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 )
 
 // Both rebuilds begin from the same old disks, and no volume shows what was decided in between.
 func TestASecondRebuildUsesNoGenerationOfTheFirst(t *testing.T) {
 	t.Parallel()
-	rebuildTwice(t, func(*site) {})
+	require.NoError(t, rebuildTwice(t, func(*site) {}))
 }
 
 // No machine that heard of the first rebuild is left, and the store took no floor from it.
 func TestASecondRebuildThatHearsNoFloorUsesNoGenerationOfTheFirst(t *testing.T) {
 	t.Parallel()
-	rebuildTwice(t, func(s *site) {
-		for i := range s.holders {
-			require.NoError(t, os.Remove(s.holderFile(i)))
-			s.restartHolder(i)
-		}
-		floors, err := filepath.Glob(filepath.Join(s.store, "~operators", "*", "*.floor"))
-		require.NoError(t, err)
-		require.NotEmpty(t, floors)
-		for _, path := range append(floors, filepath.Join(filepath.Dir(floors[0]), "once")) {
-			require.NoError(t, os.RemoveAll(path))
-		}
-	})
+	require.NoError(t, rebuildTwice(t, (*site).loseEveryFloor))
 }
 
-func rebuildTwice(t *testing.T, between func(*site)) {
+// The second rebuild then reads exactly what the first did.
+func TestASecondRebuildOnAnEmptiedStoreUsesNoGenerationOfTheFirst(t *testing.T) {
+	t.Parallel()
+	known.Bug{Name: "two-rebuilds-share-a-number", Symptom: "both rebuilds go on"}.Always(t, rebuildTwice(t, func(s *site) {
+		s.loseEveryFloor()
+		require.NoError(t, os.RemoveAll(filepath.Join(s.store, "~operators")))
+	}))
+}
+
+func (s *site) loseEveryFloor() {
+	for i := range s.holders {
+		require.NoError(s.t, os.Remove(s.holderFile(i)))
+		s.restartHolder(i)
+	}
+	floors, err := filepath.Glob(filepath.Join(s.store, "~operators", "*", "*.floor"))
+	require.NoError(s.t, err)
+	require.NotEmpty(s.t, floors)
+	for _, path := range append(floors, filepath.Join(filepath.Dir(floors[0]), "once")) {
+		require.NoError(s.t, os.RemoveAll(path))
+	}
+}
+
+func rebuildTwice(t *testing.T, between func(*site)) error {
 	s := newSite(t, 3, 3)
 	a := newRecord("a")
 	a.Generation, a.Opened = 1, 1
@@ -66,7 +79,10 @@ func rebuildTwice(t *testing.T, between func(*site)) {
 	}
 	first := nextGeneration()
 	between(s)
-	require.GreaterOrEqual(t, nextGeneration(), first+fleet.RebuildLeap)
+	if second := nextGeneration(); second < first+fleet.RebuildLeap {
+		return fmt.Errorf("both rebuilds go on at about generation %d: the second at %d", first, second)
+	}
+	return nil
 }
 
 // No floor shows the epoch of a survivor that sealed the holders and got no further.

@@ -31,3 +31,14 @@ func TestALaterSurveyKeepsTheBoundsThatTheStoreGave(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, bounds, later.Clusters["shop"].LeaseBounds)
 }
+
+// Only the store is sure to have each raise. An override must not wait out a bound that may be too low.
+func TestABoundOnLeasesIsNotKnownWithoutTheStore(t *testing.T) {
+	left := running(1, 3)
+	left.LeaseBound = fleet.LeaseBound{Longest: time.Minute, Known: true}
+	for _, away := range []bool{false, true} {
+		c := with(left, Findings{Volumes: []Finding{holding(1, 1, 3), unread(2), unread(3)}, StoreUnread: away})
+		refusal := new(fleet.Override).AwaitLeases(c.LeaseBound, nil)
+		require.Equal(t, away, refusal != nil, "whether it needs --revoke-leases")
+	}
+}

@@ -8,6 +8,6 @@
 
 **Fix.** The copy must also have reached the revision that the old cluster had then, and [its history must lead there](a-copy-followed-a-log-that-was-gone.md).
 
-**Limit.** Routine backups don't ask the old cluster. Copies that differ without a gap in revisions are found only by the cutover.
+**Limit.** Routine backups are [checked only now and then](routine-backups-of-a-copy-that-differed.md). Copies that differ without a gap in revisions are found only by the cutover.
 
 **Test.** `adopter` `TestOnlyACopyOfThePresentHistoryGivesABackup`, and the tester's case.

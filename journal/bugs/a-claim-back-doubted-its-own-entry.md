@@ -10,6 +10,6 @@
 
 **Not chosen.** Comparing times, since a former owner writes on after a claim. Taking the lack of another installation's note of agreement for proof, since those notes may fail and the last release writes none.
 
-**What remains.** A sound copy is still blocked if its original stored the last entry and no member's log reaches back to it. So is an original whose last entry an earlier release stored. Nothing is left to compare then, and an override keeps every write. A restore in place stores no snapshot of what it gives up, since that would put two histories under the same revisions. `salvage` has those writes.
+**What remains.** A sound copy is still blocked if its original stored the last entry and no member's log reaches back to it. So is an original whose last entry an earlier release stored. No log is left to compare then, and an override keeps every write. Comparing the store's replayed rows with the members' was weighed, and not built: it fails once that revision is compacted, and shows nothing of users or leases. A restore in place stores no snapshot of what it gives up, since that would put two histories under the same revisions. `salvage` has those writes.
 
 **Tests.** `agent` `TestANewMemberGoesOnFromWhatItsOwnInstallationStored`, `backup` `TestWhatAnInstallationStoredItselfIsNotInDoubtAfterAClaimBack` and `cli` `TestARestoreCountsWhatItGivesUpOfABlockedCopy`. `TestANewMemberOfASoundCopyGoesOnFromWhatItsOriginalStored` is the expected failure.

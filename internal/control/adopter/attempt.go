@@ -50,6 +50,8 @@ type attempt struct {
 	dismissal dismissal
 	// checked is the copy's History when the old cluster was last seen to go on from it.
 	checked *fleet.Revision
+	// levelAt is when the copy was last seen to reach the old cluster's revision, or began to follow.
+	levelAt time.Time
 	// paused is when clients' calls were first held for the fence that stands.
 	paused time.Time
 	// heldUp is the time that has gone on waits and failures since the last step forward.
@@ -350,6 +352,8 @@ func (t *attempt) take(life, ctx context.Context, r adoption.Record, old adoptio
 	switch step.Action {
 	case adoption.Follow:
 		if err := t.checkHistory(ctx); errors.As(err, new(fatal)) { // or at the next look
+			return err
+		} else if err := t.checkLevel(ctx, r); errors.As(err, new(fatal)) {
 			return err
 		}
 		pace.Sleep(ctx, lookEvery)

@@ -17,6 +17,9 @@ import (
 // currentWithin is how long a person's backup waits for the copy to catch up.
 const currentWithin = 30 * time.Second
 
+// levelEvery is long, since each check adds an entry to the old log, and only a cutover can name a key that differs.
+const levelEvery = 10 * time.Minute
+
 var errOpened = fleet.Refuse(fleet.Mismatch, "the copy of that name's last adoption has been cut over after all, and may have writes of its own")
 
 // stateOf asks the copy's leader.
@@ -138,6 +141,20 @@ func (t *attempt) checkHistory(ctx context.Context) error {
 	}
 	if err == nil {
 		t.checked = &history
+	}
+	return err
+}
+
+// checkLevel finds a copy that has refused a write which the old cluster took. Its routine backups lack that write for good.
+func (t *attempt) checkLevel(ctx context.Context, r adoption.Record) (err error) {
+	if !t.levelAt.IsZero() {
+		if r.Cutover || time.Since(t.levelAt) < levelEvery {
+			return nil
+		}
+		err = t.awaitFed(ctx, r)
+	}
+	if err == nil {
+		t.levelAt = time.Now()
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -138,4 +139,21 @@ func TestACopyIsNotRestoredInPlace(t *testing.T) {
 	}
 	s := startShop(t, adoption.Record{Stage: adoption.Adopted}, api.CopyState{})
 	require.NoError(t, s.RefuseCopy(s.cluster("shop")))
+}
+
+func TestAnAdoptionEndsIfItsCopyComesToDifferWhileItFollows(t *testing.T) {
+	for old, differs := range map[adoption.Reach]bool{{Index: 100, Revision: 50}: false, {Index: 100, Revision: 51}: true} {
+		a := followerOf(t, old).attempt()
+		a.old, a.checked = newOldCluster(a.claimed.Source, 1), new(fleet.Revision)
+		defer a.old.close()
+		follow := func() error {
+			return a.take(t.Context(), t.Context(), a.claimed, adoption.Membership{}, adoption.Step{Action: adoption.Follow})
+		}
+		require.NoError(t, follow(), "a cutover that comes soon names the key")
+		a.levelAt = a.levelAt.Add(-levelEvery)
+		patiently(t, func(c *assert.CollectT) {
+			require.Equal(c, differs, errors.As(follow(), new(fatal)))
+			require.Equal(c, differs, time.Since(a.levelAt) >= levelEvery)
+		})
+	}
 }

@@ -26,6 +26,15 @@ func refTo(ctx context.Context, client *access.Client, name, uid string) (messag
 	return refOf(history.Record), err
 }
 
+// listEras leaves out what an operator repeats for the commands of release ddde32ba.
+func listEras(ctx context.Context, client *access.Client, ref message.ClusterRef) (message.Restorable, error) {
+	stored, err := access.Await(ctx, client, api.ListEras, ref)
+	if stored.Missing != "" {
+		stored.Unread = ""
+	}
+	return stored, err
+}
+
 // oneOrAll wants a cluster's name, unless --all is given.
 func oneOrAll(all *bool) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
@@ -67,7 +76,7 @@ func backupsCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			stored, err := access.Await(cmd.Context(), client, api.ListEras, ref)
+			stored, err := listEras(cmd.Context(), client, ref)
 			if err != nil {
 				return err
 			}
@@ -217,7 +226,7 @@ func restoreCommand(g *globals) *cobra.Command {
 
 // aimAtLatest refuses if the store may have more than it can show. chosen is set if the person has named the UID.
 func aimAtLatest(ctx context.Context, client *access.Client, req *message.RestoreRequest, chosen bool) error {
-	stored, err := access.Await(ctx, client, api.ListEras, req.ClusterRef)
+	stored, err := listEras(ctx, client, req.ClusterRef)
 	switch {
 	case err != nil:
 		return err
@@ -229,8 +238,10 @@ func aimAtLatest(ctx context.Context, client *access.Client, req *message.Restor
 		return fleet.Refuse(fleet.Empty, "the store has nothing of %s that can be restored: %s", req.Cluster, oneLine(stored.Missing))
 	case len(stored.Eras) == 0:
 		return fleet.Refuse(fleet.Empty, "the store has nothing of %s that can be restored. If it is a lost fleet's, and an empty one will do, delete it and apply it again", req.Cluster)
+	case stored.End.Index == 0:
+		return fleet.Refuse(fleet.Mismatch, "an operator is too old to say whether the store has writes of %s past a gap: finish the upgrade, or name a revision", req.Cluster)
 	}
-	req.To.Revision, req.Latest = stored.Eras[len(stored.Eras)-1].To.Revision, stored.End.Index != 0
+	req.To.Revision, req.Latest = stored.Eras[len(stored.Eras)-1].To.Revision, true
 	return nil
 }
 
@@ -247,7 +258,7 @@ func checkChosen(ctx context.Context, client *access.Client, ref message.Cluster
 	if history, err := access.Read(ctx, client, api.GetHistory, ref.Cluster); !history.Record.Inherited {
 		return err
 	}
-	stored, err := access.Await(ctx, client, api.ListEras, ref)
+	stored, err := listEras(ctx, client, ref)
 	if len(stored.Choices) > 0 {
 		return mustChoose(ref.Cluster, stored.Choices)
 	}

@@ -8,7 +8,7 @@
 
 **Fix.** A backup for a deletion leaves its time in the store. Any deletion in the next two minutes stores the last writes. An operator's memory would not do, since the two calls may reach different ones.
 
-**What remains.** The old order does not say whether `--no-backup` was given, which must work with no store. So it still loses those writes if the store fails just between its two calls.
+**What remains.** The old order does not say whether `--no-backup` was given, which must work with no store. So it still loses those writes if the store fails just between its two calls. That was [mended later](an-old-operator-deleted-the-last-writes.md).
 
 **Cost.** `delete --no-backup` waits up to 2 s for a store that hangs. Just after a `delete` that was interrupted, it may have to be given twice.
 

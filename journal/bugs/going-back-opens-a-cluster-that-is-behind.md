@@ -14,4 +14,4 @@
 | A pause beside the block | It does hold the survey back, but only until it ends, and it holds back the restore that is the cure |
 | Another kind of block | Each is judged afresh from the volumes, and those are sound |
 
-**What was done.** The changelog's steps for going back begin with this, and it is a known issue. There is no test, since it is the old program that errs. The blocks of a cluster that the store calls deleted, or that a namesake contests, are stored the same way, and were not tried.
+**What was done.** The changelog's steps for going back begin with this, and it is a known issue. `acceptance` `TestGoingBackOpensNoClusterThatIsBehindItsStore` is the expected failure, and runs that release's operator. The blocks of a cluster that the store calls deleted, or that a namesake contests, are stored the same way, and were not tried.

@@ -29,6 +29,11 @@ func (s *Server) backUp(ctx context.Context, req api.BackUpRequest) (fleet.Backu
 	if err := api.CheckName(req.Cluster); err != nil {
 		return fleet.Backup{}, err
 	}
+	if req.KeepAll {
+		if err := s.checkOperators(ctx, req.Cluster); err != nil {
+			return fleet.Backup{}, err
+		}
+	}
 	taken, err := s.BackUp(ctx, req)
 	if err == nil {
 		s.Store.ListChange(ctx, req.Cluster, fmt.Sprintf("took a backup at revision %d", taken.Revision))
@@ -36,7 +41,7 @@ func (s *Server) backUp(ctx context.Context, req api.BackUpRequest) (fleet.Backu
 	}
 	if err == nil && req.KeepAll {
 		s.finishBeforeDeletion(ctx, req.Cluster)
-		err = s.Backups.NoteLastBackup(ctx, backup.Cluster{Name: req.Cluster, UID: req.UID})
+		err = s.Store.NoteLastBackup(ctx, req.Cluster, req.UID)
 	}
 	return taken, err
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"io"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
 )
 
@@ -52,4 +54,23 @@ func (s *Server) checkAgents(ctx context.Context, c fleet.Cluster) error {
 			len(old), slices.Min(old), c.Spec.Name)
 	}
 	return nil
+}
+
+// openAtAgent begins a salvage. An agent of release ddde32ba matches no fingerprint, and knows of no history that forked,
+// so where either counts, its word that a write was lost is not taken. It is known by a call that came after both were mended.
+func (s *Server) openAtAgent(ctx context.Context, agent string, req api.SalvageRequest) (_ io.ReadCloser, err error) {
+	var old bool
+	if req.Loss.Forked() || req.Loss.Revisions.Requests != "" {
+		if old, err = api.ListDeletionOrders.IsMissing(ctx, s.Agents, agent); err != nil {
+			return nil, err
+		}
+	}
+	lines, err := api.SalvageVolume.Open(ctx, s.Agents, agent, req)
+	if err != nil || !old {
+		return lines, err
+	}
+	return piped(func(out io.Writer) error {
+		defer lines.Close()
+		return etcddir.Doubt(lines, out)
+	}), nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
@@ -105,16 +104,21 @@ func evict(c *fleet.Cluster, req api.ReplaceRequest, by string) (changed bool, e
 	return true, nil
 }
 
-// delete is also what a caller of release ddde32ba asks for, straight after its last backup. A store that is down holds it up only briefly.
+// delete is also what a caller of release ddde32ba asks for, straight after its last backup.
 func (s *Server) delete(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {
 	const follows = 2 * time.Minute
-	brief, cancel := context.WithTimeout(ctx, listingFlushTimeout)
-	defer cancel()
-	backedUp := s.Backups.LastBackupAt(brief, backup.Cluster{Name: req.Cluster, UID: req.UID})
+	backedUp, err := s.Store.LastBackupAt(ctx, req.Cluster, req.UID)
+	if err != nil {
+		return rpc.None{}, err
+	}
 	return s.orderDeletion(ctx, req, time.Since(backedUp) < follows)
 }
 
 func (s *Server) deleteBackedUp(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {
+	// An old operator may have taken the backup, and have checked nothing.
+	if err := s.checkOperators(ctx, req.Cluster); err != nil {
+		return rpc.None{}, err
+	}
 	return s.orderDeletion(ctx, req, true)
 }
 

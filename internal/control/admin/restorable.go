@@ -17,6 +17,13 @@ const listingFlushTimeout = 2 * time.Second
 
 func isFailure(err error) bool { return err != nil && !errors.Is(err, backup.ErrSomeUnread) }
 
+// listErasForAnyCaller repeats Missing as Unread. Only that keeps a command of release ddde32ba from taking the last era's end for the latest.
+func (s *Server) listErasForAnyCaller(ctx context.Context, ref message.ClusterRef) (message.Restorable, error) {
+	found, err := s.listEras(ctx, ref)
+	found.Unread = cmp.Or(found.Unread, found.Missing)
+	return found, err
+}
+
 func (s *Server) listEras(ctx context.Context, ref message.ClusterRef) (none message.Restorable, _ error) {
 	cluster, err := inStore(ref)
 	if err != nil {

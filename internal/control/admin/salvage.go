@@ -72,7 +72,7 @@ func (s *Server) openVolume(ctx context.Context, k keptVolume) (io.ReadCloser, e
 	if k.Uploaded != "" {
 		return s.Backups.OpenKept(ctx, k.writes)
 	}
-	return api.SalvageVolume.Open(ctx, s.Agents, k.agent, k.request)
+	return s.openAtAgent(ctx, k.agent, k.request)
 }
 
 func (s *Server) examineOne(ctx context.Context, id fleet.VolumeID) (keptVolume, error) {

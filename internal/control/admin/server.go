@@ -107,7 +107,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.ListPredecessors.Handle(mux, s.listPredecessors)
 	api.Erase.Handle(mux, s.erase)
 	api.ListStored.Handle(mux, s.listStored)
-	api.ListEras.Handle(mux, s.listEras)
+	api.ListEras.Handle(mux, s.listErasForAnyCaller)
 	api.Restore.Handle(mux, s.restore)
 	api.SucceedFleet.Handle(mux, s.succeedFleet)
 	api.Drain.Handle(mux, s.drain)

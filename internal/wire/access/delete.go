@@ -8,14 +8,15 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// Delete orders a cluster's deletion, if check allows, as for ChangeIf. Operators that have yet to be upgraded
-// keep only the last backup, and not the writes that follow it.
+// Delete orders a cluster's deletion, if check allows, as for ChangeIf.
 func (c *Client) Delete(ctx context.Context, req api.DeleteRequest, backedUp bool, check func() error) error {
+	order := api.Delete
 	if backedUp {
-		if _, err := ChangeIf(ctx, c, api.DeleteBackedUp, req, check); !errors.Is(err, rpc.ErrNoSuchCall) {
-			return err
-		}
+		order = api.DeleteBackedUp
 	}
-	_, err := ChangeIf(ctx, c, api.Delete, req, check)
+	_, err := ChangeIf(ctx, c, order, req, check)
+	if errors.Is(err, rpc.ErrNoSuchCall) {
+		return api.TooOldToDelete("an operator", req.Cluster)
+	}
 	return err
 }

@@ -104,6 +104,19 @@ func (m Method[Req, Reply]) Call(ctx context.Context, c *http.Client, addr strin
 	return reply, json.NewDecoder(body).Decode(&reply)
 }
 
+// IsMissing reports whether the server at host:port lacks the method. The question is no call, so it reaches no handler.
+func (m Method[Req, Reply]) IsMissing(ctx context.Context, c *http.Client, addr string) (bool, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodOptions, "https://"+addr+m.Path, nil)
+	if err != nil {
+		return false, err
+	}
+	response, err := c.Do(request)
+	if err != nil {
+		return false, err
+	}
+	return response.StatusCode == http.StatusNotFound, response.Body.Close()
+}
+
 // Open makes the call and returns the reply as a stream, for a method served by HandleStream.
 func (m Method[Req, Reply]) Open(ctx context.Context, c *http.Client, addr string, req Req) (io.ReadCloser, error) {
 	text, err := json.Marshal(req)

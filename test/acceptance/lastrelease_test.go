@@ -1,0 +1,166 @@
+//go:build external
+
+package acceptance
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"requorum/internal/core/message"
+	"requorum/internal/lab/drill/drilltest"
+	"requorum/internal/lab/known"
+)
+
+var buildDdde32ba = sync.OnceValues(func() (string, error) { return drilltest.BuildRelease("ddde32ba") })
+
+// ddde32ba returns that release's program. Call it before a fleet is started, whose time limit would count the build.
+func ddde32ba(t *testing.T) string {
+	drilltest.Binary(t)
+	binary, err := buildDdde32ba()
+	require.NoError(t, err)
+	return binary
+}
+
+func (u user) with(binary string) user {
+	u.binary = binary
+	return u
+}
+
+// runOperatorOf puts another program in its place, and returns once that answers.
+func (h smallHosts) runOperatorOf(binary string, flags ...string) {
+	h.stop[h.operator]()
+	h.stop[h.operator] = h.with(binary).serve(h.operator, slices.Concat(smallHostsFlags, flags)...)
+	h.eventually(func(t *assert.CollectT) { h.mustRun(t, "list") })
+}
+
+func TestTheLatestIsNotRestoredPastAGapUnsaidWhileOnePartIsNew(t *testing.T) {
+	t.Parallel()
+	old := ddde32ba(t)
+	h := onSmallHosts(t, 11000)
+	h.create()
+	etcd := h.members()
+	h.run("backup", "shop")
+	h.awaitArchived(h.put(etcd, "first"))
+	h.awaitArchived(h.put(etcd, "second"))
+	gone, _ := filepath.Glob(filepath.Join(h.store, "~log", "shop", "*", "*.gz")) // the pattern is valid
+	h.awaitArchived(h.put(etcd, "last"))
+	uid := string(h.shopUID())
+	h.run("delete", "shop", "--destroy-data", "--no-backup")
+	h.awaitNone()
+	for _, path := range gone {
+		require.NoError(t, os.Remove(path))
+	}
+	latest := []string{"restore", "shop", "--uid", uid, "--latest", "--as", "copy", "--wait", "0"}
+	h.requireExit(3, "To do without that", latest...)
+	h.with(old).requireExit(3, "its archive has a gap", latest...)
+	h.runOperatorOf(old)
+	h.requireExit(3, "finish the upgrade", latest...)
+}
+
+func TestAnOperatorOfDdde32baIsGivenNoDeletion(t *testing.T) {
+	t.Parallel()
+	old := ddde32ba(t)
+	h := onSmallHosts(t, 11000)
+	h.create()
+	h.runOperatorOf(old)
+	h.eventually(func(t *assert.CollectT) {
+		out, _ := h.try("delete", "shop", "--destroy-data")
+		require.Contains(t, out, "too old")
+	})
+	h.put(h.members(), "still")
+	h.run("delete", "shop", "--destroy-data", "--no-backup")
+	h.awaitNone()
+}
+
+func TestADeletionThatAnOperatorOfDdde32baTakesOverStoresTheLastWrites(t *testing.T) {
+	t.Parallel()
+	old := ddde32ba(t)
+	h := onSmallHosts(t, 11000)
+	h.create()
+	etcd, archive := h.members(), filepath.Join(h.store, "~log", "shop")
+	h.run("pause", "shop", "--reason", "so that it serves after its last backup")
+	deleted := report[message.ClusterRef](t, h.user, "delete", "shop", "--destroy-data")
+	h.runOperatorOf(old)
+	h.eventually(func(t *assert.CollectT) { // with a file in its place, no agent archives the write by chance
+		require.NoError(t, os.RemoveAll(archive))
+		require.NoError(t, os.WriteFile(archive, nil, 0o600))
+	})
+	h.put(etcd, "late")
+	h.run("resume", "shop")
+	h.awaitNone()
+
+	require.NoError(t, os.Remove(archive))
+	h.runOperatorOf(h.binary)
+	h.run("restore", "shop", "--uid", string(deleted.UID), "--latest", "--as", "back")
+	known.Bug{Name: "an-old-operator-deleted-the-last-writes", Symptom: "lacks the write"}.Always(t, h.lacks(h.membersOf("back"), "late"))
+}
+
+// lacks is nil if a cluster has the key.
+func (u user) lacks(etcd *clientv3.Client, key string) (result error) {
+	u.eventually(func(t *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(u.t.Context(), 5*time.Second)
+		defer cancel()
+		got, err := etcd.Get(ctx, key)
+		require.NoError(t, err)
+		if got.Count == 0 {
+			result = fmt.Errorf("it serves, and lacks the write of %q", key)
+		}
+	})
+	return result
+}
+
+// behindItsStore is a copy of a fleet, whose shop is blocked for lacking the key "original".
+func behindItsStore(t *testing.T) smallHosts {
+	h := onSmallHosts(t, 11000)
+	h.create()
+	h.awaitArchived(h.put(h.members(), "early"))
+	h.run("backup", "shop")
+	h.putBackAfter(func() { h.awaitArchived(h.put(h.members(), "original")) })()
+	h.turnOn(h.machines...)
+	h.runOperatorOf(h.binary, "--installation", "copy")
+	h.await(message.Healthy, 1)
+	h.eventually(func(t *assert.CollectT) { h.mustRun(t, "store", "claim") })
+	h.await(message.Blocked, 1)
+	return h
+}
+
+func TestSalvageDoubtsWhatAnAgentOfDdde32baCannotJudge(t *testing.T) {
+	t.Parallel()
+	old := ddde32ba(t)
+	h := behindItsStore(t)
+	h.run("restore", "shop", "--latest", "--accept-data-loss", "--reason", "the original had the clients")
+	h.await(message.Healthy, 2)
+	for _, dir := range h.machines {
+		h.stop[dir]()
+		h.stop[dir] = h.with(old).serve(dir)
+	}
+	var out string
+	h.eventually(func(t *assert.CollectT) {
+		out, _ = h.try("salvage", "shop")
+		require.Contains(t, out, `"key":"early"`)
+	})
+	for line := range strings.Lines(out) {
+		if strings.Contains(line, `"key":"early"`) {
+			require.Contains(t, line, `"mayBeKept":true`, "both histories have it")
+		}
+	}
+}
+
+func TestGoingBackOpensNoClusterThatIsBehindItsStore(t *testing.T) {
+	t.Parallel()
+	old := ddde32ba(t)
+	h := behindItsStore(t)
+	h.runOperatorOf(old, "--installation", "copy")
+	known.Bug{Name: "going-back-opens-a-cluster-that-is-behind", Symptom: "lacks the write"}.Always(t, h.lacks(h.members(), "original"))
+}

@@ -20,6 +20,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill/drilltest"
 	"requorum/internal/lab/known"
+	"requorum/internal/wire/access"
 )
 
 var buildDdde32ba = sync.OnceValues(func() (string, error) { return drilltest.BuildRelease("ddde32ba") })
@@ -59,7 +60,7 @@ func TestTheLatestIsNotRestoredPastAGapUnsaidWhileOnePartIsNew(t *testing.T) {
 	h.run("delete", "shop", "--destroy-data", "--no-backup")
 	h.awaitNone()
 	for _, path := range gone {
-		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.RemoveAll(path))
 	}
 	latest := []string{"restore", "shop", "--uid", uid, "--latest", "--as", "copy", "--wait", "0"}
 	h.requireExit(3, "To do without that", latest...)
@@ -88,21 +89,29 @@ func TestADeletionThatAnOperatorOfDdde32baTakesOverStoresTheLastWrites(t *testin
 	old := ddde32ba(t)
 	h := onSmallHosts(t, 11000)
 	h.create()
-	etcd, archive := h.members(), filepath.Join(h.store, "~log", "shop")
+	etcd := h.members()
 	h.run("pause", "shop", "--reason", "so that it serves after its last backup")
 	deleted := report[message.ClusterRef](t, h.user, "delete", "shop", "--destroy-data")
 	h.runOperatorOf(old)
+	archive := filepath.Join(h.store, "~log", "shop")
 	h.eventually(func(t *assert.CollectT) { // with a file in its place, no agent archives the write by chance
 		require.NoError(t, os.RemoveAll(archive))
 		require.NoError(t, os.WriteFile(archive, nil, 0o600))
 	})
 	h.put(etcd, "late")
-	h.run("resume", "shop")
+	h.eventually(func(t *assert.CollectT) { h.mustRun(t, "resume", "shop") })
 	h.awaitNone()
 
 	require.NoError(t, os.Remove(archive))
 	h.runOperatorOf(h.binary)
-	h.run("restore", "shop", "--uid", string(deleted.UID), "--latest", "--as", "back")
+	h.eventually(func(t *assert.CollectT) { // the operator may have yet to hear its machines
+		restored, _ := h.try("restore", "shop", "--uid", string(deleted.UID), "--latest", "--as", "back", "--wait", "0")
+		out, err := h.try("explain", "back")
+		require.NoError(t, err, restored+out)
+	})
+	h.eventually(func(t *assert.CollectT) {
+		require.Equal(t, message.Healthy, report[access.Explanation](t, h.user, "explain", "back").Summary.State)
+	})
 	known.Bug{Name: "an-old-operator-deleted-the-last-writes", Symptom: "lacks the write"}.Always(t, h.lacks(h.membersOf("back"), "late"))
 }
 
@@ -162,5 +171,6 @@ func TestGoingBackOpensNoClusterThatIsBehindItsStore(t *testing.T) {
 	old := ddde32ba(t)
 	h := behindItsStore(t)
 	h.runOperatorOf(old, "--installation", "copy")
+	h.await(message.Healthy, 1)
 	known.Bug{Name: "going-back-opens-a-cluster-that-is-behind", Symptom: "lacks the write"}.Always(t, h.lacks(h.members(), "original"))
 }

@@ -87,25 +87,54 @@ func TestADisputesLastWritesAreArchivedWithNoQuorum(t *testing.T) {
 	awaitRestored()
 }
 
+// writeIntoLoneMirror leaves shop paused, with one mirror that has both the store's last entry and the last write. A stall can
+// have a mirror replaced, and its successor begins later, so the write is made again until one has been in force throughout.
+func (u user) writeIntoLoneMirror(store string) (lone fleet.Mirror, awaitRestored func()) {
+	inForce := func(t require.TestingT) []fleet.Mirror {
+		record := report[access.Explanation](t, u, "explain", "shop").Record
+		return slices.DeleteFunc(record.InForce(record.Generation), func(mirror fleet.Mirror) bool {
+			return slices.ContainsFunc(record.Members, func(m fleet.Member) bool { return m.Machine == mirror.Keeper })
+		})
+	}
+	for range 5 {
+		u.eventually(func(t *assert.CollectT) {
+			mirrors := inForce(t)
+			require.Len(t, mirrors, 1)
+			lone = mirrors[0]
+		})
+		awaitRestored = u.writeWithoutStore(store)
+		u.run("pause", "shop", "--reason", "so that no mirror is made, and no member moves")
+		if now := inForce(u.t); len(now) == 1 && now[0].ID == lone.ID {
+			return lone, awaitRestored
+		}
+		require.NoError(u.t, os.WriteFile(filepath.Join(store, "requorum-store.txt"), nil, 0o600))
+		u.run("resume", "shop")
+	}
+	require.FailNow(u.t, "no mirror stays in force while the store is away")
+	return lone, nil
+}
+
 func TestTheLastWritesInALoneMirrorAreArchived(t *testing.T) {
 	t.Parallel()
-	store := t.TempDir()
-	u := up(t, shopFleet+"backups: {url: 'file://"+store+"', every: 720h}\n")
-	var lone fleet.Mirror
-	u.eventually(func(t *assert.CollectT) {
-		record := report[access.Explanation](t, u, "explain", "shop").Record
-		inForce := record.InForce(record.Generation)
-		require.Len(t, inForce, 1)
-		lone = inForce[0]
-	})
-	awaitRestored := u.writeWithoutStore(store)
-	u.killAtOnce("lose", report[access.Explanation](t, u, "explain", "shop").Record.Members...)
-	u.await(message.Blocked, 1)
-	record := report[access.Explanation](t, u, "explain", "shop").Record
-	if now := record.Mirror(lone.ID); now == nil || now.State != fleet.InForce || slices.ContainsFunc(record.Members, func(m fleet.Member) bool { return m.Machine == lone.Keeper }) {
-		t.Skip("no one mirror has both the store's last entry and the last write, as after a stall that replaced it")
+	for name, stalls := range map[string]bool{"in force": false, "released after a stall": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			store := t.TempDir()
+			u := up(t, shopFleet+"backups: {url: 'file://"+store+"', every: 720h}\n")
+			lone, awaitRestored := u.writeIntoLoneMirror(store)
+			if stalls {
+				u.run("sim", "pause", string(lone.Keeper))
+				u.eventually(func(t *assert.CollectT) {
+					record := report[access.Explanation](t, u, "explain", "shop").Record
+					require.Empty(t, record.InForce(record.Generation))
+				})
+				u.run("sim", "resume", string(lone.Keeper))
+			}
+			u.killAtOnce("lose", report[access.Explanation](t, u, "explain", "shop").Record.Members...)
+			u.await(message.Blocked, 1)
+			awaitRestored()
+		})
 	}
-	awaitRestored()
 }
 
 func TestAnUnprovedClustersLastWritesAreArchived(t *testing.T) {

@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
 )
 
 func TestARestoreInPlaceUnderLoadCanBeUndoneWhole(t *testing.T) {
@@ -25,9 +27,21 @@ func TestARestoreThatNobodyWaitedForCanBeUndoneWhole(t *testing.T) {
 	undoUnderLoad(t, false)
 }
 
-func undoUnderLoad(t *testing.T, waits bool) {
+// It shows only if some writes land between the archive's last segment and the seal.
+func TestEachRevisionThatARestoreGaveUpCanBeRestored(t *testing.T) {
+	t.Parallel()
+	u, last := undoUnderLoad(t, true)
+	var result error
+	if out, err := u.try("restore", "shop", "--to-revision", fmt.Sprint(max(1, last-1)), "--as", "earlier", "--wait", "0"); err != nil {
+		result = errors.New(out)
+	}
+	known.Bug{Name: "a-restore-that-nobody-waited-for", Symptom: fmt.Sprintf("; and revisions %d to %[1]d,", last)}.Sometimes(t, result)
+}
+
+// undoUnderLoad returns the last revision that was given up.
+func undoUnderLoad(t *testing.T, waits bool) (u user, last fleet.Revision) {
 	store := t.TempDir()
-	u := up(t, "backups: {url: 'file://"+store+"', every: 720h}\nrebalance: false\nclusters: [{name: shop}]\n")
+	u = up(t, "backups: {url: 'file://"+store+"', every: 720h}\nrebalance: false\nclusters: [{name: shop}]\n")
 	shop := u.client("shop")
 	var first int64
 	u.eventually(func(c *assert.CollectT) {
@@ -64,7 +78,6 @@ func undoUnderLoad(t *testing.T, waits bool) {
 	}
 	stop()
 
-	var last fleet.Revision
 	for _, era := range report[struct{ Eras []fleet.Era }](t, u, "backups", "shop").Eras {
 		if era.To.Revision < evidence.RevisionLeap {
 			last = max(last, era.To.Revision)
@@ -81,6 +94,7 @@ func undoUnderLoad(t *testing.T, waits bool) {
 	for _, key := range acknowledged {
 		require.Equal(t, "v", keys[key], key)
 	}
+	return u, last
 }
 
 func TestARestoreCanBeUndoneWholeAfterADeletion(t *testing.T) {

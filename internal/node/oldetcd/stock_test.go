@@ -24,11 +24,14 @@ import (
 )
 
 // relayToStock returns a relay to a stock etcd, and a client at that one's own address.
-func relayToStock(t *testing.T) (*Relay, *clientv3.Client) {
+func relayToStock(t *testing.T, changes ...func(*embed.Config)) (*Relay, *clientv3.Client) {
 	config, anyPort := embed.NewConfig(), []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	config.Dir, config.ListenClientUrls, config.ListenPeerUrls = t.TempDir(), anyPort, anyPort
 	config.UnsafeNoFsync, config.BcryptCost, config.ZapLoggerBuilder = true, 4, embed.NewZapLoggerBuilder(zap.NewNop())
 	config.EnableGRPCGateway = false
+	for _, change := range changes {
+		change(config)
+	}
 	old, err := embed.StartEtcd(config)
 	require.NoError(t, err)
 	t.Cleanup(old.Close)

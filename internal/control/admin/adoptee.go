@@ -6,15 +6,16 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/fleetfile"
 )
 
 // CheckAdoptee refuses a spec that is wrong, that has a lost cluster's name, or that the fleet has no room for with a database of that size.
 func (s *Server) CheckAdoptee(ctx context.Context, spec fleet.Spec, bytes int64) error {
-	if err := checkSpec(spec); err != nil {
+	had, own := s.Store.Peek(spec.Name)
+	if err := checkSpec(spec, had.Spec); err != nil {
 		return err
 	}
 	// Its old etcd may have started again with no keys, and the lost data would pass for an earlier cluster's.
-	_, own := s.Store.Peek(spec.Name)
 	if lost, _, err := s.findInherited(ctx, []fleet.ClusterName{spec.Name}, map[fleet.ClusterName]fleet.Spec{spec.Name: spec}); err != nil {
 		return err
 	} else if len(lost) > 0 && !own {
@@ -31,6 +32,7 @@ func (s *Server) CheckAdoptee(ctx context.Context, spec fleet.Spec, bytes int64)
 // CreateAdoptee makes a cluster from its seed. Unlike an import, it keeps the seed's revision even under a name that
 // was used before: its clients are the old cluster's, and no certificate of a namesake opens it.
 func (s *Server) CreateAdoptee(ctx context.Context, uid fleet.ClusterUID, spec fleet.Spec) error {
+	spec = fleetfile.Nearest(spec) // an earlier release may have begun the adoption
 	if _, err := s.apply(ctx, api.ApplyRequest{Specs: []fleet.Spec{spec}, DryRun: true}); err != nil {
 		return err
 	}

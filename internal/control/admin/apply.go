@@ -156,7 +156,11 @@ func compare(records []*ledger.Record, specs []fleet.Spec) (api.Applied, error) 
 	none := []fleet.ClusterName{}
 	applied, listed := api.Applied{Created: none, Changed: none, Unchanged: none, Unlisted: none}, map[fleet.ClusterName]bool{}
 	for _, spec := range specs {
-		if err := checkSpec(spec); err != nil {
+		var had fleet.Spec
+		if r := existing[spec.Name]; r != nil {
+			had = r.Spec
+		}
+		if err := checkSpec(spec, had); err != nil {
 			return api.Applied{}, err
 		}
 		if listed[spec.Name] {
@@ -188,14 +192,14 @@ func compare(records []*ledger.Record, specs []fleet.Spec) (api.Applied, error) 
 	return applied, nil
 }
 
-func checkSpec(spec fleet.Spec) error {
+// checkSpec is for every way that a spec comes in. had is zero for a new cluster.
+func checkSpec(spec, had fleet.Spec) error {
+	if err := fleetfile.CheckLimits(spec, had); err != nil {
+		return fleet.Refuse(fleet.Invalid, "%q is out of range: %s", spec.Name, err.Detail)
+	}
 	switch {
 	case spec.Members != 3 && spec.Members != 5:
 		return fleet.Refuse(fleet.Invalid, "%q asks for %d members, and a cluster has 3 or 5", spec.Name, spec.Members)
-	case spec.Tuning.QuotaBytes < 0 || spec.Tuning.Compaction < 0 || spec.Retention < 0:
-		return fleet.Refuse(fleet.Invalid, "%q has a negative quota, compaction or retention", spec.Name)
-	case uint64(spec.Tuning.RequestBytes) > fleet.MaxRequestBytes || uint64(spec.Tuning.TxnOps) > fleet.MaxTxnOps || spec.Tuning.WatchProgress < 0:
-		return fleet.Refuse(fleet.Invalid, "%q has a request size, transaction size or watch progress that is out of range", spec.Name)
 	case spec.Tuning.LogLevel != "" && !slices.Contains(fleet.LogLevels, spec.Tuning.LogLevel):
 		return fleet.Refuse(fleet.Invalid, "%q has the log level %.20q, which is not one of %v", spec.Name, spec.Tuning.LogLevel, fleet.LogLevels)
 	}

@@ -11,6 +11,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/rpc"
 )
 
@@ -114,6 +115,7 @@ func specIn(a backup.Account) fleet.Spec {
 
 // specLike leaves out what says only how the old cluster began.
 func specLike(old fleet.Spec, name fleet.ClusterName) fleet.Spec {
+	old = fleetfile.Nearest(old)
 	return fleet.Spec{Name: name, Members: old.Members, Priority: old.Priority, Tuning: old.Tuning, Mirror: old.Mirror, Retention: old.Retention, Labels: old.Labels}
 }
 

@@ -3,6 +3,10 @@ package fleetfile
 import (
 	"cmp"
 	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"requorum/internal/core/fleet"
 )
@@ -29,13 +33,62 @@ func CheckNewName(name fleet.ClusterName) error {
 	return nil
 }
 
+// The limits of a cluster's numbers, however its spec comes in.
+const (
+	leastQuota, mostQuota       = 1 << 20, 128 << 30
+	leastRequest                = 64 << 10
+	leastKept, mostKept         = time.Second, 365 * 24 * time.Hour // for compaction and retention
+	leastProgress, mostProgress = 100 * time.Millisecond, time.Hour
+)
+
+// Nearest returns the spec with each number moved within its limits. An earlier release may have stored one beyond them.
+func Nearest(s fleet.Spec) fleet.Spec {
+	s, _ = limited(s, s)
+	return s
+}
+
+// CheckLimits refuses a number that no file could give, unless the cluster has it already.
+func CheckLimits(s, had fleet.Spec) *fleet.Refusal {
+	_, err := limited(s, had)
+	return err
+}
+
 // CheckPriority refuses one that no file could give.
 func CheckPriority(priority int) error {
-	if priority != writtenPriority(priority) {
-		return fleet.Refuse(fleet.Invalid, "priority must be a whole number from %d to %d, not %d", -MaxPriority, MaxPriority, priority)
+	if refusal := CheckLimits(fleet.Spec{Priority: priority}, fleet.Spec{}); refusal != nil {
+		return refusal
 	}
 	return nil
 }
 
-// writtenPriority is the nearest that a file can have. Release ddde32ba stored any.
-func writtenPriority(priority int) int { return min(max(priority, -MaxPriority), MaxPriority) }
+func limited(s, had fleet.Spec) (fleet.Spec, *fleet.Refusal) {
+	size := func(n int64) string {
+		if n < 0 {
+			return strconv.FormatInt(n, 10)
+		}
+		return humanize.IBytes(uint64(n))
+	}
+	t, was := &s.Tuning, had.Tuning
+	err := cmp.Or(
+		limit("priority", &s.Priority, had.Priority, -MaxPriority, MaxPriority, strconv.Itoa),
+		limit("quota", &t.QuotaBytes, was.QuotaBytes, leastQuota, mostQuota, size),
+		limit("maxRequest", &t.RequestBytes, was.RequestBytes, leastRequest, fleet.MaxRequestBytes, size),
+		limit("maxTxnOps", &t.TxnOps, was.TxnOps, 1, fleet.MaxTxnOps, humanize.Comma),
+		limit("compaction", &t.Compaction, was.Compaction, leastKept, mostKept, time.Duration.String),
+		limit("retention", &s.Retention, had.Retention, leastKept, mostKept, time.Duration.String),
+		limit("watchProgress", &t.WatchProgress, was.WatchProgress, leastProgress, mostProgress, time.Duration.String),
+	)
+	return s, err
+}
+
+// limit leaves a zero, which stands for the default.
+func limit[N ~int | ~int64](field string, n *N, had, least, most N, text func(N) string) *fleet.Refusal {
+	given := *n
+	if given != 0 {
+		*n = min(max(given, least), most)
+	}
+	if given == *n || given == had {
+		return nil
+	}
+	return fleet.Refuse(fleet.Invalid, "%s must be from %s to %s, not %s", field, text(least), text(most), text(given))
+}

@@ -225,13 +225,13 @@ func readEntryWith(v Value, name fleet.ClusterName, fields Fields) entry {
 			v.List(func(v Value) { e.spec.Layout = append(e.spec.Layout, v.Word()) })
 		},
 		"mirror":        func(v Value) { e.spec.Mirror = v.mirror() },
-		"quota":         func(v Value) { e.spec.Tuning.QuotaBytes = v.Size(1<<20, 128<<30) },
-		"maxRequest":    func(v Value) { e.spec.Tuning.RequestBytes = v.Size(64<<10, fleet.MaxRequestBytes) },
+		"quota":         func(v Value) { e.spec.Tuning.QuotaBytes = v.Size(leastQuota, mostQuota) },
+		"maxRequest":    func(v Value) { e.spec.Tuning.RequestBytes = v.Size(leastRequest, fleet.MaxRequestBytes) },
 		"maxTxnOps":     func(v Value) { e.spec.Tuning.TxnOps = int64(v.Integer(1, fleet.MaxTxnOps)) },
-		"watchProgress": func(v Value) { e.spec.Tuning.WatchProgress = v.Duration(100*time.Millisecond, time.Hour) },
+		"watchProgress": func(v Value) { e.spec.Tuning.WatchProgress = v.Duration(leastProgress, mostProgress) },
 		"logLevel":      func(v Value) { e.spec.Tuning.LogLevel = v.OneOf(fleet.LogLevels...) },
-		"retention":     func(v Value) { e.spec.Retention = v.Duration(time.Second, 365*24*time.Hour) },
-		"compaction":    func(v Value) { e.spec.Tuning.Compaction = v.AnyCaseDuration(time.Second, 365*24*time.Hour) },
+		"retention":     func(v Value) { e.spec.Retention = v.Duration(leastKept, mostKept) },
+		"compaction":    func(v Value) { e.spec.Tuning.Compaction = v.AnyCaseDuration(leastKept, mostKept) },
 	})
 	v.Mapping(fields)
 	if e.spec.Name == "" {

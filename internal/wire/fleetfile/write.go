@@ -14,9 +14,10 @@ func Written(s fleet.Spec) client.Spec {
 	if len(s.Layout) != s.Members { // it placed the cluster before a resize
 		s.Layout = nil
 	}
+	s = Nearest(s)
 	t := s.Tuning
 	return client.Spec{
-		Members: s.Members, Priority: writtenPriority(s.Priority), Labels: s.Labels, Layout: s.Layout, Mirror: string(s.Mirror),
+		Members: s.Members, Priority: s.Priority, Labels: s.Labels, Layout: s.Layout, Mirror: string(s.Mirror),
 		Quota: writtenSize(t.QuotaBytes), MaxRequest: writtenSize(t.RequestBytes), MaxTxnOps: t.TxnOps, LogLevel: t.LogLevel,
 		Compaction: WrittenTime(t.Compaction), Retention: WrittenTime(s.Retention), WatchProgress: WrittenTime(t.WatchProgress),
 	}

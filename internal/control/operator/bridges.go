@@ -72,14 +72,14 @@ func (o *Operator) awaitBridge(ctx context.Context, c fleet.Cluster) error {
 }
 
 // storeBridge has the source upload the entries that the archive lacks, or else its whole database. Rows that were in
-// dispute, or were taken as they are, follow from no log. An unproved cluster's archive may be of another history.
+// dispute, or were taken as they are, follow from no log, and nor does a first generation. An unproved cluster's archive may be of another history.
 func (o *Operator) storeBridge(ctx context.Context, c fleet.Cluster, source fleet.Identity) error {
 	machine := o.inventory.volume(source.Volume).Machine
 	ctx, stop := o.untilSilent(ctx, machine)
 	defer stop()
 	agent := o.hints.machine(machine).Agent
 	unproved := c.Provisional != nil && c.Provisional.Before.Unproved != nil
-	if !c.Origin.Resum && c.Dispute == "" && !unproved && insist(ctx, api.StoreBridge, o.Agents, agent, api.BridgeRequest{Source: source, Origin: c.Origin}) == nil {
+	if c.Opened != 0 && !c.Origin.Resum && c.Dispute == "" && !unproved && insist(ctx, api.StoreBridge, o.Agents, agent, api.BridgeRequest{Source: source, Origin: c.Origin}) == nil {
 		return nil
 	}
 	return insist(ctx, api.StoreWholeBridge, o.Agents, agent, source)

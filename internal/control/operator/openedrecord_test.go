@@ -67,3 +67,22 @@ func TestABridgeIsNotGivenUpForAnOutageOfTheWholeStore(t *testing.T) {
 	require.NoError(t, tell(working))
 	require.Greater(t, agent.asked.Load(), during)
 }
+
+func TestANamesakeOffersItsFirstDatabaseAndOpensWithoutTheStore(t *testing.T) {
+	t.Parallel()
+	o, was, next := aboutToOpen(t, fleet.Origin{Source: "a.1", MinRevision: 1e9})
+	was.Opened = 0
+	agent, first := new(failingAgent), reconcile.TellStore{Was: was, Next: next, First: true}
+	o.Agents, o.Backups.Every = &http.Client{Transport: agent}, time.Hour
+	require.Eventually(t, func() bool {
+		err := o.tellStore(t.Context(), first)
+		told, _ := o.backups.Account(t.Context(), backup.Cluster{Name: "a", UID: "u"})
+		return err == nil && agent.asked.Load() > 0 && len(told.Records) == 1
+	}, time.Minute, 10*time.Millisecond)
+
+	away, err := backup.Open(t.Context(), t.TempDir()) // with no mark, it takes nothing
+	require.NoError(t, err)
+	defer away.Close()
+	o.backups = away
+	require.NoError(t, o.tellStore(t.Context(), first))
+}

@@ -2,11 +2,13 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/reconcile"
 	"requorum/internal/node/backup"
@@ -25,6 +27,9 @@ func (o *Operator) tellStore(ctx context.Context, tell reconcile.TellStore) erro
 		if err := o.backups.NoteChoice(ctx, was); err != nil {
 			return fmt.Errorf("generation %d stays shut until the backup store knows which copy was kept: %w", next.Opened, err)
 		}
+	}
+	if tell.First && !tell.Override && next.Origin.Backup == nil && backup.BeginsHistory(next.Cluster) {
+		o.offerBase(ctx, was, next)
 	}
 	_, unrecorded := o.Scheduler.(orchestrator.Unrecorded)
 	begins := (tell.Override || tell.First && next.Origin.Backup != nil) && backup.BeginsHistory(next.Cluster)
@@ -57,6 +62,17 @@ func (o *Operator) tellStore(ctx context.Context, tell reconcile.TellStore) erro
 		return fmt.Errorf("generation %d stays shut until the backup store has its record: %w", next.Opened, err)
 	}
 	return nil
+}
+
+// offerBase stores the database that a cluster which reuses a name begins with, since its first writes have no other base.
+// It waits only briefly: the cluster has nothing to lose yet, and its first snapshot follows.
+func (o *Operator) offerBase(ctx context.Context, was fleet.Cluster, next ledger.Record) {
+	late := o.awaitBridge(ctx, was)
+	ctx, cancel := context.WithTimeout(ctx, bridgeWait)
+	defer cancel()
+	if err := errors.Join(late, o.backups.PutBeginning(ctx, o.store.CopyOf(next))); err != nil {
+		slog.Warn("the cluster's writes before its first snapshot may not be restorable", "cluster", was.Spec.Name, "error", err)
+	}
 }
 
 // The deletions that the store has yet to hear of are looked for after tellEvery, or up to tellAtLeast while that fails.

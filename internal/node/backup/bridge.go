@@ -66,12 +66,12 @@ func (s *Store) Approach(ctx context.Context, c Cluster, bridge Segment) (Chain,
 	return Chain{}, fleet.Refuse(fleet.Empty, "no snapshot and archive lead to entry %s, from which generation %d began", bridge.After, bridge.Last.Term.Generation())
 }
 
-// bridged returns the base that a bridge makes for the history which the last override began, or nil.
+// bridged returns the base that a bridge makes for the history which the last override began, or nil. With no override, that is its first.
 func (s *Store) bridged(ctx context.Context, record fleet.Cluster) (*fleet.Backup, error) {
 	c := Cluster{record.Spec.Name, record.UID}
 	began, found := record.LastOverride()
 	if !found {
-		return nil, nil
+		return s.firstDatabase(ctx, c, record)
 	}
 	objects, err := s.listArchive(ctx, c, fleet.Position{Term: began.Generation.FirstTerm()})
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
@@ -93,6 +93,18 @@ func (s *Store) bridged(ctx context.Context, record fleet.Cluster) (*fleet.Backu
 		return nil, err
 	}
 	return s.wholeBridge(ctx, c, began)
+}
+
+// firstDatabase returns the whole bridge of a cluster that reuses a name, and so begins on a later revision than the empty cluster's.
+func (s *Store) firstDatabase(ctx context.Context, c Cluster, record fleet.Cluster) (*fleet.Backup, error) {
+	if record.History == 0 || record.Spec.Seed != nil || len(record.Openings) == 0 {
+		return nil, nil
+	}
+	base, err := s.wholeBridge(ctx, c, record.Openings[0])
+	if base != nil && base.Revision < record.History { // a later history has begun
+		return nil, nil
+	}
+	return base, err
 }
 
 // wholeBridge returns the database that a generation stored before it opened, or nil.

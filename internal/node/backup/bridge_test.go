@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -44,4 +46,33 @@ func putWhole(t *testing.T, s *Store, c Cluster, applied fleet.Position) fleet.B
 	b, err := s.put(t.Context(), c, record{Backup: fleet.Backup{Applied: applied, Bytes: 1}, Bridge: true}, strings.NewReader("x"))
 	require.NoError(t, err)
 	return b
+}
+
+func TestANamesakesFirstDatabaseIsABaseOnlyOfItsFirstHistory(t *testing.T) {
+	s, c := open(t, t.TempDir()), Cluster{"shop", "u"}
+	first := fleet.Backup{Applied: fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: 1}, Revision: 1e9, Bytes: 1}
+	_, err := s.put(t.Context(), c, record{Backup: first, Bridge: true}, strings.NewReader("x"))
+	require.NoError(t, err)
+	baseOf := func(history fleet.Revision) *fleet.Backup {
+		base, err := s.bridged(t.Context(), fleet.Cluster{UID: c.UID, Spec: fleet.Spec{Name: c.Name}, State: fleet.State{History: history, Openings: []fleet.OpenedAt{{Generation: 1}}}})
+		require.NoError(t, err)
+		return base
+	}
+	require.NotNil(t, baseOf(1e9))
+	require.Nil(t, baseOf(2e9), "a rebuilt record may lack the override that began a later one")
+}
+
+func TestAWholeBridgeIsKeptAsLongAsASnapshotWouldBe(t *testing.T) {
+	dir := t.TempDir()
+	s, c := open(t, dir), Cluster{"shop", "u"}
+	stale := putWhole(t, s, c, fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: 1})
+	oldest := putAt(t, s, c, fleet.Generation(1).FirstTerm(), 10, []byte("x"))
+	needed := putWhole(t, s, c, fleet.Position{Term: fleet.Generation(2).FirstTerm(), Index: 13})
+	for _, key := range []string{needed.Key, needed.Key + recordSuffix} {
+		require.NoError(t, os.Chtimes(filepath.Join(dir, key), time.Time{}, time.Now().Add(-2*abandonedAfter)))
+	}
+	require.NoError(t, s.pruneBefore(t.Context(), c, oldest, nil))
+	require.NoFileExists(t, filepath.Join(dir, stale.Key))
+	require.FileExists(t, filepath.Join(dir, needed.Key))
+	require.FileExists(t, filepath.Join(dir, needed.Key+recordSuffix))
 }

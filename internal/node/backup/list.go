@@ -113,7 +113,9 @@ func (s *Store) pruneSnapshots(ctx context.Context, c Cluster, oldest fleet.Back
 		delete(objects, key+recordSuffix)
 	}
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
-		if _, isDoubt := parseDoubt(c, key); !isDoubt && time.Since(objects[key].ModTime) > abandonedAfter || strings.Contains(path.Base(key), wholeSuffix) && isStale(key) {
+		_, isDoubt := parseDoubt(c, key)
+		isBridge := objects[strings.TrimSuffix(key, recordSuffix)] != nil && objects.isWhole(strings.TrimSuffix(key, recordSuffix), wholeSuffix)
+		if !isDoubt && !isBridge && time.Since(objects[key].ModTime) > abandonedAfter || strings.Contains(path.Base(key), wholeSuffix) && isStale(key) {
 			doomed = append(doomed, key)
 		}
 	}

@@ -59,7 +59,8 @@ func TestImportSeedsANewClusterAndSealsTheOldOne(t *testing.T) {
 	bare := filepath.Join(t.TempDir(), "db")
 	require.NoError(t, os.Link(etcddir.DatabasePath(old), bare))
 	require.Contains(t, run(2, "legacy", bare), "snapshot save")
-	require.Contains(t, run(2, "legacy", old, "--quota", "1KiB"), "larger --quota")
+	require.Contains(t, run(2, "legacy", old, "--quota", "1KiB"), "quota must be from")
+	require.ErrorContains(t, (&importer{spec: fleet.Spec{Tuning: fleet.Tuning{QuotaBytes: 1 << 10}}}).upload(t.Context(), bare), "larger --quota")
 	require.False(t, walfile.IsSealed(old))
 
 	require.Contains(t, run(1, "legacy", old), "may not be mounted")

@@ -10,6 +10,6 @@
 
 **Dropped.** Never to lower anybody's end. That would hide a program which uses a stale copy of a directory that is renewed elsewhere.
 
-**What remains.** While the operator that signed a renewal is down, the others may report the old end.
+**Later.** While the operator that signed a renewal was down, the others reported the old end. So a machine or gateway whose connection shows a certificate that is due is asked to connect again too, at most once an hour, and never once that has run out.
 
-**Tests.** `admin` `TestAnOldConnectionHidesNoRenewal`.
+**Tests.** `admin` `TestAnOldConnectionHidesNoRenewal` and `TestAnOperatorThatDidNotSignARenewalReportsItsEnd`.

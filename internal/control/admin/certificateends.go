@@ -31,7 +31,11 @@ type Callers struct {
 	renewed sync.Map
 }
 
-type shown struct{ at, ends time.Time }
+// reconnectEvery bounds the handshakes of a machine or gateway that can't renew.
+const reconnectEvery = time.Hour
+
+// shown has when a machine or gateway was last asked to connect again, too.
+type shown struct{ at, ends, asked time.Time }
 
 // NoteRenewal takes a certificate that a caller has been given. Its open connections go on showing the old one.
 func (c *Callers) NoteRenewal(signed pki.Signed) {
@@ -50,15 +54,21 @@ func (c *Callers) noting(next http.Handler) http.Handler {
 	})
 }
 
-// note reports whether the caller should connect again. A machine or gateway uses what it was last given. A person's
-// program may have a copy that is never renewed, and only a new connection shows that.
+// note reports whether the caller should connect again. Only a new connection shows whether a person's program
+// has a copy that is never renewed, or another operator has renewed a machine or gateway.
 func (c *Callers) note(cert *x509.Certificate, now time.Time) (reconnect bool) {
 	id, err := pki.IdentityOf(cert)
 	if err != nil || !id.Role.Among(pki.Admin, pki.Viewer, pki.Platform, pki.Agent) {
 		return false
 	}
-	c.last.Store(id, shown{now, cert.NotAfter})
-	return !isPart(id) && now.After(pki.RenewalOf(cert))
+	last, _ := c.last.Load(id)
+	was, _ := last.(shown)
+	reconnect = now.After(pki.RenewalOf(cert)) && (!isPart(id) || now.Before(cert.NotAfter) && now.Sub(was.asked) >= reconnectEvery)
+	if reconnect {
+		was.asked = now
+	}
+	c.last.Store(id, shown{now, cert.NotAfter, was.asked})
+	return reconnect
 }
 
 func isPart(id pki.Identity) bool { return id.Role.Among(pki.Platform, pki.Agent) }

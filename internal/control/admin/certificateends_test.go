@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
@@ -99,6 +98,9 @@ func TestAnOperatorThatDidNotSignARenewalReportsItsEnd(t *testing.T) {
 		var signer, other Callers
 		signer.NoteRenewal(held)
 		require.NoError(t, reportsTheNewEnd(&signer))
-		known.Bug{Name: "only-the-signer-knows-of-a-renewal", Symptom: "an end in 312h"}.Always(t, reportsTheNewEnd(&other))
+		require.NoError(t, reportsTheNewEnd(&other))
+
+		require.False(t, other.note(connected, time.Now()), "one that can't renew is asked only now and then")
+		require.False(t, other.note(connected, connected.NotAfter), "it could not connect again")
 	})
 }

@@ -12,4 +12,4 @@
 
 **Test.** `TestOnlyTheSameManifestTakesAnAdoptedClusterOver`, and the tester's case.
 
-**What remains.** There is no label if an earlier controller last applied the spec, or if the object has all 14 labels of its own. The refusal then stands until `adopt` is taken out of the spec.
+**What remains.** There is no label if an earlier controller last applied the spec, or if a tenant's object has all 14 labels of its own: with the namespace's two, that is all that earlier operators take. An object in the fleet's namespace at first left room for those two as well, for no reason. The refusal then stands until `adopt` is taken out of the spec.

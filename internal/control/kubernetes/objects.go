@@ -78,7 +78,7 @@ type ClusterStatus struct {
 }
 
 func (c *EtcdCluster) fleetSpec(name fleet.ClusterName) (fleet.Spec, error) {
-	s := fleet.Spec{Name: name, Members: c.Spec.Members, Priority: c.Spec.Priority, Labels: c.fleetLabels(), Layout: c.Spec.Layout, Mirror: fleet.MirrorPolicy(c.Spec.Mirror)}
+	s := fleet.Spec{Name: name, Members: c.Spec.Members, Priority: c.Spec.Priority, Labels: c.Spec.Labels, Layout: c.Spec.Layout, Mirror: fleet.MirrorPolicy(c.Spec.Mirror)}
 	s.Tuning.TxnOps, s.Tuning.LogLevel = c.Spec.MaxTxnOps, c.Spec.LogLevel
 	err := cmp.Or(
 		readSize(&s.Tuning.QuotaBytes, "quota", c.Spec.Quota, "1Mi", "128Gi"), readSize(&s.Tuning.RequestBytes, "maxRequest", c.Spec.MaxRequest, "64Ki", "10Mi"),

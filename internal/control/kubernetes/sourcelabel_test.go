@@ -31,5 +31,6 @@ func TestAnAdoptedObjectWithManyLabelsIsMadeAgainAfterARebuild(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, madeAgain(13))
-	known.Bug{Name: "an-adopted-object-has-no-room-for-its-source", Symptom: "a new adoption"}.Always(t, madeAgain(14))
+	require.NoError(t, madeAgain(14))
+	known.Bug{Name: "an-adopted-object-has-no-room-for-its-source", Symptom: "a new adoption"}.Always(t, madeAgain(14+2)) // as many as a tenant's has
 }

@@ -82,6 +82,7 @@ func predatesTenants(pod *corev1.Pod) bool {
 func (c *Controller) admit(ctx context.Context, cluster *EtcdCluster) (fleet.Spec, error) {
 	spec, err := cluster.fleetSpec(c.nameOf(cluster))
 	if err != nil || cluster.Namespace == c.Namespace {
+		spec.Labels = cluster.withSource(spec.Labels)
 		return spec, err
 	}
 	namespace, err := get[corev1.Namespace](ctx, c.live, "", cluster.Namespace) // the cache may have an earlier one
@@ -95,7 +96,7 @@ func (c *Controller) admit(ctx context.Context, cluster *EtcdCluster) (fleet.Spe
 	case cluster.isAdopting() && namespace.Annotations[mayAdopt] != "true":
 		return spec, needs(mayAdopt, namespace, "an adoption has the operators dial the addresses that it names")
 	}
-	spec.Labels = fleet.Labels(labels.Merge(labels.Set(spec.Labels), labels.Set{namespaceLabel: namespace.Name, ownerLabel: string(namespace.UID)}))
+	spec.Labels = cluster.withSource(fleet.Labels(labels.Merge(labels.Set(spec.Labels), labels.Set{namespaceLabel: namespace.Name, ownerLabel: string(namespace.UID)})))
 	if namespace.Annotations[mayInherit] == "true" {
 		return spec, nil
 	}

@@ -67,6 +67,9 @@ func checkBytesToApply(specs map[fleet.ClusterName]fleet.Spec, records []fleet.C
 	for i, c := range records {
 		existing[c.Spec.Name] = &records[i]
 	}
+	if bringsData(specs, records) {
+		w.addUnplaced(records, sizes)
+	}
 	for _, name := range slices.Sorted(maps.Keys(specs)) {
 		switch spec, c := specs[name], existing[name]; {
 		case c != nil:
@@ -78,6 +81,34 @@ func checkBytesToApply(specs map[fleet.ClusterName]fleet.Spec, records []fleet.C
 		}
 	}
 	return w.check(room.Choice)
+}
+
+// bringsData reports whether any of the specs is that of a new cluster with a seed.
+func bringsData(specs map[fleet.ClusterName]fleet.Spec, records []fleet.Cluster) bool {
+	for name, spec := range specs {
+		if spec.Seed != nil && spec.Seed.Bytes > 0 && !slices.ContainsFunc(records, func(c fleet.Cluster) bool { return c.Spec.Name == name }) {
+			return true
+		}
+	}
+	return false
+}
+
+// addUnplaced adds the members of seeded clusters that no machine's room counts yet. That counts a member once it is on
+// record and its cluster has reported a size. A cluster that does not fit is left out, or it would have every other refused.
+func (w *wish) addUnplaced(records []fleet.Cluster, sizes map[fleet.ClusterName]int64) {
+	for _, c := range records {
+		if c.Spec.Seed == nil || c.Generation > 1 || c.Deleting || c.Blocked != nil {
+			continue
+		}
+		with, size, counted := *w, sizes[c.Spec.Name], c.Members
+		if size == 0 {
+			size, counted = c.Spec.Seed.Bytes, nil
+		}
+		lacks := c.Spec.Members - len(counted)
+		if with.add(c.Spec.Name, lacks, size, counted); lacks > 0 && with.check(room.Choice) == nil {
+			*w = with
+		}
+	}
 }
 
 // checkBytesToDrain leaves out members on silent machines, and those that are being replaced: they need a new place anyway.

@@ -1,6 +1,8 @@
 package admin_test
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"requorum/internal/control/admin"
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/room"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
@@ -37,4 +40,26 @@ func TestOnlyAClusterThatHasANumberBeyondItsLimitsMayKeepIt(t *testing.T) {
 		require.NoError(t, dryRun(fleetfile.Nearest(spec)), field)
 		require.Equal(t, fleetfile.Written(fleetfile.Nearest(spec)), fleetfile.Written(spec))
 	}
+}
+
+func TestImportsAtOnceShareTheBytesThatAreLeft(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.See(func(view *api.Overview) {
+		view.Machines = admintest.Machines(1, 1)
+		for i := range view.Machines {
+			view.Machines[i].Capacity = 100
+			view.Machines[i].Room = room.Machine{Disk: room.Disk{Size: 10 << 30, Free: 10 << 30}, Memory: room.Memory{Size: 64 << 30, Free: 64 << 30}}
+		}
+	})
+	var sends []func() error
+	for i := range 5 {
+		sends = append(sends, order(t, bed, api.Apply, applying(fleet.Spec{Name: fleet.ClusterName(fmt.Sprint("c", i)), Members: 3, Seed: &fleet.Backup{Bytes: 6 << 30}})))
+	}
+	var calls sync.WaitGroup
+	for _, send := range sends {
+		calls.Go(func() { t.Log(send()) })
+	}
+	calls.Wait()
+	require.NoError(t, bed.Store.Sync(t.Context()))
+	require.Len(t, bed.Store.All(), 1)
 }

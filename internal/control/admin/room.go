@@ -25,7 +25,7 @@ func (s *Server) claimRoom(ctx context.Context, specs map[fleet.ClusterName]flee
 	return s.Store.ClaimRoom(ctx, func() (more, places int, _ error) { return s.roomFor(ctx, specs, s.Store.CachedSettings().Drained) })
 }
 
-// roomFor returns how many more volumes the specs need and, if any, how many the fleet has room for.
+// roomFor returns how many more volumes the specs need and, if any, how many they and earlier claims may have.
 func (s *Server) roomFor(ctx context.Context, specs map[fleet.ClusterName]fleet.Spec, drained []fleet.MachineID) (more, places int, _ error) {
 	records, sizes := s.records(), map[fleet.ClusterName]int{}
 	for _, c := range records {
@@ -58,6 +58,9 @@ func (s *Server) roomFor(ctx context.Context, specs map[fleet.ClusterName]fleet.
 		return 0, 0, fleet.Refuse(fleet.Busy, "each of the %d members of %s needs a machine of its own, and the fleet has %d: add machines, or undrain some", largest.Members, largest.Name, usable)
 	case more <= 0:
 		return 0, 0, nil
+	}
+	if bringsData(specs, records) {
+		places = more // a claim has no bytes, so this one waits until the earlier ones are on record
 	}
 	return more, places, checkBytesToApply(specs, records, s.Inspector.Overview(), drained)
 }

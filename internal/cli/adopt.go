@@ -357,7 +357,8 @@ func adoptAbortCommand(g *globals) *cobra.Command {
 func adoptStatusCommand(g *globals) *cobra.Command {
 	return &cobra.Command{
 		Use: "status [CLUSTER...]", Short: "Show each adoption's stage and lag", Example: "  requorum adopt status",
-		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
+		// A viewer may run it too, and is shown less.
+		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
 			var names []fleet.ClusterName
 			for _, name := range args {
 				names = append(names, fleet.ClusterName(name))

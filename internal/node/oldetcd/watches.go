@@ -1,7 +1,6 @@
 package oldetcd
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -32,7 +31,7 @@ func (w *freshWatches) ask(ctx context.Context, to *target, conn *grpc.ClientCon
 	var now fleet.Revision
 	for create.StartRevision == 0 && now == 0 {
 		if now = to.revision(ctx); now == 0 { // root's password may have changed
-			now = revisionAt(ctx, conn, create.Key)
+			now = loggedRevision(ctx, conn)
 		}
 		if now == 0 && !pace.Sleep(ctx, againAfter) {
 			return
@@ -74,12 +73,17 @@ func (t *target) revision(ctx context.Context) fleet.Revision {
 	if err != nil {
 		return 0
 	}
-	return revisionAt(metadata.NewOutgoingContext(ctx, nil), client.ActiveConnection(), nil)
+	ctx, cancel := context.WithTimeout(metadata.NewOutgoingContext(ctx, nil), dialTimeout)
+	defer cancel()
+	reply, _ := pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte{0}, CountOnly: true})
+	return fleet.Revision(reply.GetHeader().GetRevision())
 }
 
-func revisionAt(ctx context.Context, conn *grpc.ClientConn, key []byte) fleet.Revision {
+// loggedRevision needs no login and no right, but costs the old log an entry. It returns zero if that fails.
+func loggedRevision(ctx context.Context, conn *grpc.ClientConn) fleet.Revision {
+	ctx, _ = withoutToken(ctx)
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	reply, _ := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte(cmp.Or(string(key), "\x00")), CountOnly: true})
+	reply, _ := pb.NewKVClient(conn).Txn(ctx, throughTheLog(nil))
 	return fleet.Revision(reply.GetHeader().GetRevision())
 }

@@ -417,6 +417,9 @@ func (t *attempt) take(life, ctx context.Context, r adoption.Record, old adoptio
 
 // changeSeat asks the leader, since a follower passes a promotion on without the certificate that logs its caller in.
 func (t *attempt) changeSeat(ctx context.Context, old adoption.Membership, step adoption.Step) error {
+	if step.Action == adoption.Promote && old.Votes() == 0 {
+		t.noteOld(ctx)
+	}
 	leader, err := t.old.leader(ctx, old.Real)
 	if err == nil && step.Action != adoption.RemoveSeat { // nobody would remove the seat of an attempt that has missed an abort
 		err = t.note(ctx, func(r *adoption.Record) { r.Voting = r.Voting || step.Action == adoption.Promote })

@@ -34,6 +34,8 @@ type shop struct {
 	*Adopter
 	bed  *admintest.Bed
 	word *atomic.Pointer[api.CopyWord]
+	// members is for more of their calls.
+	members *http.ServeMux
 }
 
 func listen(t *testing.T) net.Listener {
@@ -70,7 +72,7 @@ func startShop(t *testing.T, r adoption.Record, state api.CopyState) shop {
 	look.Record.Spec.Seed = new(fleet.Backup)
 	bed.Add(look)
 	deps := admin.Deps{Store: bed.Store, Authority: bed.Authority, Backups: bed.Backups, Members: rpc.NewClient(bed.Credentials(pki.Operator, "op0"), pki.Member)}
-	s := shop{&Adopter{Server: &admin.Server{Deps: deps}}, bed, word}
+	s := shop{&Adopter{Server: &admin.Server{Deps: deps}}, bed, word, mux}
 	s.Mount(bed.Mux)
 	if r.Stage != "" {
 		r.UID, r.Spec = look.Record.UID, look.Record.Spec

@@ -23,6 +23,7 @@ import (
 	"requorum/internal/lab/known"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 // The first ledger would otherwise set the size while an old member reads it.
@@ -161,4 +162,35 @@ func TestAnAdoptionThatWasLostAfterTheStopIsResumedByThePeerPorts(t *testing.T) 
 	require.True(t, r.Doubted)
 	require.Equal(t, old.record.Seats, r.Seats)
 	require.Equal(t, old.record.OldID, r.OldID)
+}
+
+func TestAnAdoptionThatWasLostAfterItsFirstVoteIsResumedByThePeerPorts(t *testing.T) {
+	t.Parallel()
+	old := startLone(t)
+	old.record.Stage = adoption.Following
+	s := startShop(t, old.record, api.CopyState{Copy: new(adoption.Copy)})
+	api.NoteOld.Handle(s.members, func(_ context.Context, req api.NoteOldRequest) (rpc.None, error) {
+		s.word.Store(&api.CopyWord{Follows: true, Dismissed: req.Old})
+		return rpc.None{}, nil
+	})
+	a := s.attempt()
+	a.old = newOldCluster(old.record.Source, old.record.OldID)
+	defer a.old.close()
+	require.Eventually(t, func() bool { // a member that is slow is not waited for
+		_ = a.changeSeat(t.Context(), adoption.Membership{}, adoption.Step{Action: adoption.Promote}) // the old cluster has no such learner
+		return s.word.Load().Dismissed.Peers != nil
+	}, adoption.Patience, reviewEvery)
+	old.fence(t, a.claimed.SeatName(0))
+
+	silent := httptest.NewServer(http.NotFoundHandler()) // as the client port of a member that has started with no quorum
+	defer silent.Close()
+	word := *s.word.Load()
+	word.Source, word.OldID = adoption.Source{Endpoints: []string{silent.URL}}, old.record.OldID
+	rebuilt := startShop(t, adoption.Record{}, api.CopyState{Copy: new(adoption.Copy)})
+	rebuilt.word.Store(&word)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.NoError(c, rebuilt.remember(t.Context(), rebuilt.cluster("shop"), true))
+		require.Equal(c, old.record.Seats, rebuilt.cached("shop").Seats)
+	}, 2*adoption.Patience, reviewEvery)
+	require.True(t, rebuilt.cached("shop").Doubted)
 }

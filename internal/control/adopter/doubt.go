@@ -74,7 +74,7 @@ func (a *Adopter) recall(ctx context.Context, c fleet.Cluster, source adoption.S
 	})
 }
 
-// viewDismissed lists the members of an old cluster that a cutover has stopped, and fills r in with what the copy kept of it.
+// viewDismissed lists the members of an old cluster that has started with no quorum, and fills r in with what the copy kept of it.
 func (a *Adopter) viewDismissed(ctx context.Context, c fleet.Cluster, r *adoption.Record) []adoption.Member {
 	word, _ := a.wordOf(ctx, c) // with no answer it names none
 	old := word.Dismissed

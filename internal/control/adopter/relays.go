@@ -74,11 +74,29 @@ func (t *attempt) part(ctx context.Context, hold time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, partWithin)
 	defer cancel()
 	r, c := t.record(), t.cluster(t.name)
-	old := api.Dismissed{ID: r.OldID, Peers: r.OldPeers, Version: r.Version}
 	var calls sync.WaitGroup
 	for _, m := range c.Members {
 		calls.Go(func() { // the clients of one that does not hear lose their streams when the old members stop
-			_, _ = api.PartRelay.Call(ctx, t.Members, m.Address.Control, api.PartRequest{Identity: c.Identity(m), Hold: hold, Old: old})
+			_, _ = api.PartRelay.Call(ctx, t.Members, m.Address.Control, api.PartRequest{Identity: c.Identity(m), Hold: hold, Old: wayTo(r)})
+		})
+	}
+	calls.Wait()
+}
+
+func wayTo(r adoption.Record) api.Dismissed {
+	return api.Dismissed{ID: r.OldID, Peers: r.OldPeers, Version: r.Version}
+}
+
+// noteOld has the new members keep the way to the old cluster's peer ports. Once the seats have votes, an old member that
+// restarts answers nowhere else until they do, and the ledger may be lost just then.
+func (t *attempt) noteOld(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	r, c := t.record(), t.cluster(t.name)
+	var calls sync.WaitGroup
+	for _, m := range c.Members {
+		calls.Go(func() { // any one's note will do, and a member of an earlier release takes none
+			_, _ = api.NoteOld.Call(ctx, t.Members, m.Address.Control, api.NoteOldRequest{Identity: c.Identity(m), Old: wayTo(r)})
 		})
 	}
 	calls.Wait()

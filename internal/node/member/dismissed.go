@@ -8,7 +8,7 @@ import (
 	"requorum/internal/wire/api"
 )
 
-// A copy's members keep the way to an old cluster that is being stopped, since the ledger may be lost before the copy opens.
+// A copy's members keep the way to an old cluster that needs its seats for a quorum, since the ledger may be lost before the copy opens.
 const dismissedFile = "dismissed.json"
 
 var dismissedEnvelope = durable.Envelope{Version: 1, Owner: dismissedFile}

@@ -80,6 +80,7 @@ func (m *member) followingCalls(mux *http.ServeMux) {
 	api.FeedCopy.Handle(mux, m.feedCopy)
 	api.RelayTo.Handle(mux, m.relayTo)
 	api.PartRelay.Handle(mux, m.partRelay)
+	api.NoteOld.Handle(mux, m.noteOld)
 	api.AskCopy.Handle(mux, m.askCopy)
 }
 
@@ -184,6 +185,13 @@ func (m *member) partRelay(ctx context.Context, req api.PartRequest) (none rpc.N
 		err = errors.Join(err, writeDismissed(m.Volume, req.Old))
 	}
 	return none, err
+}
+
+func (m *member) noteOld(_ context.Context, req api.NoteOldRequest) (none rpc.None, _ error) {
+	if err := m.expectBooted(req.Identity); err != nil {
+		return none, err
+	}
+	return none, writeDismissed(m.Volume, req.Old)
 }
 
 // awaitsOldCluster reports whether the member has yet to be told where to pass its calls.

@@ -207,6 +207,12 @@ func TestAMemberOfACopyKeepsTheWayToAnOldClusterThatIsStopped(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	p, old := c.copyOfOld(), api.Dismissed{ID: oldEtcdID, Peers: []string{"http://192.0.2.1:2380"}, Version: "3.6.0"}
+	early := api.Dismissed{ID: oldEtcdID, Peers: []string{"http://192.0.2.2:2380"}, Version: "3.6.0"}
+	eventually(t, func() error {
+		_, err := api.NoteOld.Call(c.context(), c.operator, p.Address.Control, api.NoteOldRequest{Identity: p.Identity, Old: early})
+		return err
+	})
+	require.Equal(t, early, readDismissed(p.Volume))
 	eventually(t, func() error {
 		_, err := api.PartRelay.Call(c.context(), c.operator, p.Address.Control, api.PartRequest{Identity: p.Identity, Old: old})
 		return err

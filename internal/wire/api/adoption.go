@@ -26,6 +26,8 @@ var (
 	RelayTo = rpc.New[RelayRequest, RelayReply]("member/relay-to", pki.Operator)
 	// PartRelay has one end what it is passing on, since the old cluster is about to be stopped.
 	PartRelay = rpc.New[PartRequest, rpc.None]("member/part-relay", pki.Operator)
+	// NoteOld has one keep the way to the old cluster, which is about to need its seats for a quorum.
+	NoteOld = rpc.New[NoteOldRequest, rpc.None]("member/note-old", pki.Operator)
 	// AskCopy asks any member what it knows of its cluster's adoption. That needs no quorum.
 	AskCopy = rpc.New[fleet.Identity, CopyWord]("member/ask-copy", pki.Operator)
 )
@@ -107,7 +109,13 @@ type PartRequest struct {
 	Old      Dismissed      `json:"old,omitzero"`
 }
 
-// Dismissed is an old cluster that may have been stopped. If it is started again, only its peer ports answer until its seats do.
+// NoteOldRequest changes nothing for the member's clients.
+type NoteOldRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	Old      Dismissed      `json:"old"`
+}
+
+// Dismissed is an old cluster whose seats may have votes. If it is started again, only its peer ports answer until its seats do.
 type Dismissed struct {
 	ID      uint64   `json:"id"`
 	Peers   []string `json:"peers"`
@@ -129,6 +137,6 @@ type CopyWord struct {
 	// Source and OldID are of the cluster that it passes its calls to, if it has been told.
 	Source adoption.Source `json:"source,omitzero"`
 	OldID  uint64          `json:"oldID,omitzero"`
-	// Dismissed is set if a cutover has come that far.
+	// Dismissed is set once a cutover has begun to take votes.
 	Dismissed Dismissed `json:"dismissed,omitzero"`
 }

@@ -31,6 +31,7 @@ func (t *attempt) point(ctx context.Context, hold time.Duration) error {
 		return nil
 	}
 	source, trueProgress := t.claimed.Source, !semver.New(t.claimed.Version).LessThan(trueProgressFrom)
+	logins := source.LoginsSum()
 	source.Peer, source.Logins = adoption.Keys{}, nil // which may be an authority's, and no member needs
 	var calls errgroup.Group
 	var mu sync.Mutex
@@ -40,12 +41,8 @@ func (t *attempt) point(ctx context.Context, hold time.Duration) error {
 			continue
 		}
 		calls.Go(func() error {
-			req := api.RelayRequest{Identity: c.Identity(m), Source: source, OldID: t.claimed.OldID, Hold: hold, TrueProgress: trueProgress, HasLogins: len(t.claimed.Source.Logins) > 0}
-			reply, err := api.RelayTo.Call(ctx, t.Members, m.Address.Control, req)
-			if fleet.ReasonOf(err) == fleet.Invalid { // a member that has yet to be upgraded must serve its clients too
-				req.OldID = 0
-				reply, err = api.RelayTo.Call(ctx, t.Members, m.Address.Control, req)
-			}
+			req := api.RelayRequest{Identity: c.Identity(m), Source: source, OldID: t.claimed.OldID, Hold: hold, TrueProgress: trueProgress, HasLogins: logins != "", LoginsSum: logins}
+			reply, err := t.relayTo(ctx, m, &req)
 			mu.Lock()
 			round[m.Volume] = adoption.Usage{Answered: err == nil, InUse: reply.InUse, Fresh: reply.Fresh}
 			mu.Unlock()
@@ -64,6 +61,20 @@ func (t *attempt) point(ctx context.Context, hold time.Duration) error {
 	defer t.copy.hearing.Unlock()
 	t.copy.inUse.Store(t.copy.use.Hear(round, time.Now()))
 	return err
+}
+
+// relayTo takes out of a request, newest first, what a member that has yet to be upgraded can't read. That must serve its clients too.
+func (t *attempt) relayTo(ctx context.Context, m fleet.Member, req *api.RelayRequest) (api.RelayReply, error) {
+	for {
+		switch reply, err := api.RelayTo.Call(ctx, t.Members, m.Address.Control, *req); {
+		case fleet.ReasonOf(err) == fleet.Invalid && req.LoginsSum != "":
+			req.LoginsSum = ""
+		case fleet.ReasonOf(err) == fleet.Invalid && req.OldID != 0:
+			req.OldID = 0
+		default:
+			return reply, err
+		}
+	}
 }
 
 // partWithin is for the watches that the new members relay, which ask the old cluster for their progress as they end.

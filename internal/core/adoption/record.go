@@ -5,7 +5,10 @@
 package adoption
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
+	"strings"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -52,6 +55,18 @@ type Source struct {
 
 // Bare reports whether it has no credentials.
 func (s Source) Bare() bool { return s.Client == Keys{} && s.Peer == Keys{} && s.User == "" }
+
+// LoginsSum stands for a source's logins, and gives none away. It is empty if there are none.
+type LoginsSum string
+
+// LoginsSum returns the source's.
+func (s Source) LoginsSum() LoginsSum {
+	if len(s.Logins) == 0 {
+		return ""
+	}
+	sum := sha256.Sum256([]byte(strings.Join(s.Logins, "\x00")))
+	return LoginsSum(hex.EncodeToString(sum[:]))
+}
 
 // Keys are the contents of PEM files.
 type Keys struct {

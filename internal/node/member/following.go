@@ -165,7 +165,7 @@ func (m *member) relayTo(_ context.Context, req api.RelayRequest) (reply api.Rel
 	}
 	if relay := m.lessor.relay.Load(); relay != nil {
 		users, _ := m.node.AuthStore().UserList(nil) // it never fails
-		reply.Wants = relay.Certify(req.Logins, req.HasLogins && m.node.AuthStore().IsAuthEnabled(), users.GetUsers())
+		reply.Wants = relay.Certify(req.Logins, req.LoginsSum, req.HasLogins && m.node.AuthStore().IsAuthEnabled(), users.GetUsers())
 		reply.Fresh = m.awaitsOldCluster()
 		reply.InUse = relay.Point(req.Source, req.OldID, req.TrueProgress)
 		if req.Hold > 0 {

@@ -1,9 +1,9 @@
 package oldetcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"sync"
 	"time"
 
@@ -36,24 +36,29 @@ func certifiedUser(ctx context.Context) string {
 type logins struct {
 	mu   sync.Mutex
 	keys map[string]adoption.Keys
+	// from has the logins that each user was last answered from.
+	from map[string]adoption.LoginsSum
 	// awaited are the users whose calls wait for its answer. None does unless it has keys to offer.
 	awaited map[string]bool
 	offered bool
 }
 
 // Certify takes users' keys, and returns the users that it still lacks them for: of those given, and of any that have called.
-func (r *Relay) Certify(keys map[string]adoption.Keys, offered bool, users []string) (lacking []string) {
+// Keys from other logins are wanted again, and serve until others replace them.
+func (r *Relay) Certify(keys map[string]adoption.Keys, from adoption.LoginsSum, offered bool, users []string) (lacking []string) {
 	l := &r.logins
 	defer r.changed.Notify()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.offered = offered
-	maps.Copy(l.keys, keys)
+	for user, given := range keys {
+		l.keys[user], l.from[user] = cmp.Or(given, l.keys[user]), from
+	}
 	for _, user := range users {
 		l.awaited[user] = true
 	}
 	for user := range l.awaited {
-		if user != root && l.keys[user].Cert == "" {
+		if user != root && (l.keys[user].Cert == "" || l.from[user] != from) {
 			lacking = append(lacking, user)
 		}
 	}
@@ -77,7 +82,7 @@ func (l *logins) of(user string) (_ adoption.Keys, found bool) {
 	return l.keys[user], l.keys[user].Cert != ""
 }
 
-// target has the connections to one source, by user. They last a little longer than life.
+// target has the connections to one source, by user and certificate. They last a little longer than life.
 type target struct {
 	adoption.Source
 	id      uint64
@@ -85,22 +90,27 @@ type target struct {
 	logins  *logins
 	last    lastUsers
 	mu      sync.Mutex
-	clients map[string]*clientv3.Client
+	clients map[caller]*clientv3.Client
 }
+
+// caller has no certificate if it uses the source's.
+type caller struct{ user, cert string }
 
 func (t *target) client(user string) (*clientv3.Client, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.clients[user] != nil {
-		return t.clients[user], nil
+	keys, found := t.logins.of(user)
+	as := caller{user, keys.Cert}
+	if t.clients[as] != nil {
+		return t.clients[as], nil
 	} else if t.clients == nil {
-		t.clients = map[string]*clientv3.Client{}
+		t.clients = map[caller]*clientv3.Client{}
 	}
 	s := t.Source
 	if user != root {
 		s.User, s.Password = "", ""
 	}
-	if keys, found := t.logins.of(user); found {
+	if found {
 		s.Client.Cert, s.Client.Key = keys.Cert, keys.Key
 	}
 	tries := uint(usualTries)
@@ -115,7 +125,7 @@ func (t *target) client(user string) (*clientv3.Client, error) {
 		time.Sleep(closeAfter)
 		_ = client.Close()
 	})
-	t.clients[user] = client
+	t.clients[as] = client
 	return client, nil
 }
 
@@ -123,7 +133,8 @@ func (t *target) client(user string) (*clientv3.Client, error) {
 func (t *target) byPassword(conn *grpc.ClientConn) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.User != "" && t.Password != "" && t.clients[root] != nil && t.clients[root].ActiveConnection() == conn
+	own := t.clients[caller{user: root}]
+	return t.User != "" && t.Password != "" && own != nil && own.ActiveConnection() == conn
 }
 
 // openStream opens none on such a connection. That logs in again as each opens, so no member is sure to know its token.

@@ -69,7 +69,7 @@ const single, stream kind = false, true
 // NewRelay returns one that keeps calls waiting until it is pointed somewhere.
 func NewRelay() *Relay {
 	r := &Relay{changed: notify.NewNotifier(), active: map[kind]int{}}
-	r.logins.keys, r.logins.awaited = map[string]adoption.Keys{}, map[string]bool{}
+	r.logins.keys, r.logins.from, r.logins.awaited = map[string]adoption.Keys{}, map[string]adoption.LoginsSum{}, map[string]bool{}
 	r.shut, r.open = context.WithCancel(context.Background())
 	r.passing, r.part = context.WithCancel(r.shut)
 	return r

@@ -100,6 +100,8 @@ type RelayRequest struct {
 	// HasLogins is set if the operator may have the old cluster's keys for a user. Logins has those that were wanted, or zero ones.
 	HasLogins bool                     `json:"hasLogins,omitzero"`
 	Logins    map[string]adoption.Keys `json:"logins,omitzero"`
+	// LoginsSum changes with the logins that the operator has. The member then wants every user's keys again.
+	LoginsSum adoption.LoginsSum `json:"loginsSum,omitzero"`
 }
 
 // PartRequest keeps new calls waiting for Hold, or until the copy opens.

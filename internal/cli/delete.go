@@ -148,7 +148,9 @@ func (g *globals) findLeftovers(ctx context.Context, client *access.Client, h ap
 		d.Erase = append(d.Erase, g.command("erase %s --uid %s --destroy-data", c.Spec.Name, c.UID))
 	}
 	d.putFreshestFirst(h)
-	if stored, err := access.Read(ctx, client, api.ListEras, d.ClusterRef); err != nil {
+	listing, cancel := context.WithTimeout(ctx, api.AdminTimeout)
+	defer cancel()
+	if stored, err := listEras(listing, client, d.ClusterRef); err != nil {
 		d.Unlisted = err.Error()
 	} else {
 		d.Eras = append(d.Eras, stored.Eras...)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 func init() { register(backupsCommand, restoreCommand) }
@@ -26,11 +28,11 @@ func refTo(ctx context.Context, client *access.Client, name, uid string) (messag
 	return refOf(history.Record), err
 }
 
-// listEras leaves out what an operator repeats for the commands of release ddde32ba.
+// listEras asks in earlier terms if the operator has yet to be upgraded.
 func listEras(ctx context.Context, client *access.Client, ref message.ClusterRef) (message.Restorable, error) {
 	stored, err := access.Await(ctx, client, api.ListEras, ref)
-	if stored.Missing != "" {
-		stored.Unread = ""
+	if errors.Is(err, rpc.ErrNoSuchCall) {
+		return access.Await(ctx, client, api.ListErasForLatest, ref)
 	}
 	return stored, err
 }

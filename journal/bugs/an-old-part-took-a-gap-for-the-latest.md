@@ -6,10 +6,10 @@
 
 **Cause.** The old command passes over the field that names a gap. The new one took the last listed revision if the operator did not say where the store's history ends.
 
-**Fix.** The old command does refuse if a record can't be read, so the operator repeats the gap in that field. The new command refuses `--latest` at an operator that names no end.
+**Fix.** The old command does refuse if a record can't be read, so the operator repeats the gap in that field. A model tester then saw that command miss a running cluster's last seconds, so the operator has those archived before it answers. The new command lists by a second version of the call, which does neither. The new command refuses `--latest` at an operator that names no end.
 
-**Cost.** A command of fa634de9 or 0fae1978 still refuses at a gap, but no longer prints the command that does without it. It also refuses where the operator would first have closed the gap from a running cluster.
+**Cost.** A command of fa634de9 or 0fae1978 still refuses at a gap, but no longer prints the command that does without it. Each listing by an earlier command has the archive brought up to date.
 
-**What remains.** The old command at an old operator is that release as it was. At any operator, it asks for the last listed revision, which may lack the last seconds.
+**What remains.** The old command at an old operator is that release as it was. At any operator, it asks for the last listed revision, which lacks the last writes if they could not be archived just then.
 
-**Test.** `acceptance` `TestTheLatestIsNotRestoredPastAGapUnsaidWhileOnePartIsNew`.
+**Tests.** `acceptance` `TestTheLatestIsNotRestoredPastAGapUnsaidWhileOnePartIsNew`, and `admin` `TestAnEarlierCommandsListingHasTheLastSecondsArchivedFirst`.

@@ -174,3 +174,39 @@ func TestGoingBackOpensNoClusterThatIsBehindItsStore(t *testing.T) {
 	h.await(message.Healthy, 1)
 	known.Bug{Name: "going-back-opens-a-cluster-that-is-behind", Symptom: "lacks the write"}.Always(t, h.lacks(h.members(), "original"))
 }
+
+func TestAListedRevisionIsRestoredByAMachineThatCan(t *testing.T) {
+	t.Parallel()
+	old := ddde32ba(t)
+	h := onSmallHosts(t, 11000)
+	h.runOperatorOf(h.binary, "--backup-every", "720h") // so that the store keeps the restore's base
+	h.eventually(func(t *assert.CollectT) { h.mustRun(t, "apply", "-f", h.file("clusters: [{name: shop}]")) })
+	h.await(message.Healthy, 1)
+	first := h.put(h.members(), "first")
+	h.awaitArchived(first)
+	h.run("restore", "shop", "--to-revision", fmt.Sprint(first), "--accept-data-loss", "--reason", "a mistake")
+	h.await(message.Healthy, 2)
+	etcd := h.members()
+	wanted := h.put(etcd, "wanted")
+	h.awaitArchived(h.put(etcd, "later"))
+	h.run("backup", "shop")
+	h.run("pause", "shop", "--reason", "so that no member is restarted on another program")
+	runOn := func(dir, binary string) {
+		h.stop[dir]()
+		h.stop[dir] = h.with(binary).serve(dir)
+	}
+	for _, dir := range h.machines {
+		runOn(dir, old)
+	}
+	restore := []string{"restore", "shop", "--to-revision", fmt.Sprint(wanted), "--as", "copy", "--wait", "0"}
+	h.eventually(func(t *assert.CollectT) {
+		out, _ := h.try(restore...)
+		require.Regexp(t, "upgrade the machines|is on record|copy exists", out) // a routine snapshot may have come before that write
+	})
+	runOn(h.machines[0], h.binary)
+	h.eventually(func(t *assert.CollectT) {
+		restored, _ := h.try(restore...)
+		out, err := h.try("explain", "copy")
+		require.NoError(t, err, restored+out)
+	})
+}

@@ -74,3 +74,12 @@ func (s *Server) openAtAgent(ctx context.Context, agent string, req api.SalvageR
 		return etcddir.Doubt(lines, out)
 	}), nil
 }
+
+// seesNoBeginning reports whether an agent may pass over the base that a history began from, once that has a snapshot, as one of
+// release ddde32ba does.
+func (s *Server) seesNoBeginning(ctx context.Context, agent string) bool {
+	ctx, cancel := context.WithTimeout(ctx, agentsWithin)
+	defer cancel()
+	old, _ := api.FillArchive.IsMissing(ctx, s.Agents, agent) // without an answer, its own refusal stands
+	return old
+}

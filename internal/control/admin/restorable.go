@@ -17,8 +17,9 @@ const listingFlushTimeout = 2 * time.Second
 
 func isFailure(err error) bool { return err != nil && !errors.Is(err, backup.ErrSomeUnread) }
 
-// listErasForAnyCaller repeats Missing as Unread. Only that keeps a command of release ddde32ba from taking the last era's end for the latest.
-func (s *Server) listErasForAnyCaller(ctx context.Context, ref message.ClusterRef) (message.Restorable, error) {
+// listErasForLatest has a running cluster archive its last seconds, and repeats Missing as Unread.
+func (s *Server) listErasForLatest(ctx context.Context, ref message.ClusterRef) (message.Restorable, error) {
+	s.flush(ctx, ref)
 	found, err := s.listEras(ctx, ref)
 	found.Unread = cmp.Or(found.Unread, found.Missing)
 	return found, err

@@ -268,10 +268,13 @@ func (s *Server) reconstruct(ctx context.Context, req message.RestoreRequest) (n
 		endLoan := s.LendBackups(machine.ID, req.Cluster, req.As)
 		made, err = s.askToReplay(ctx, machine.Agent, aimed)
 		endLoan()
-		switch fleet.ReasonOf(err) {
-		case fleet.Busy:
+		switch reason := fleet.ReasonOf(err); {
+		case reason == fleet.Busy:
 			time.Sleep(time.Second)
-		case fleet.NotPlaced:
+		case reason == fleet.Empty && aimed.Began != nil && s.seesNoBeginning(ctx, machine.Agent):
+			err = fleet.Refuse(fleet.Empty, "%s runs an earlier release, and does not find that moment in the store. If `requorum backups %s` lists it, upgrade the machines, and try again", machine.ID, req.Cluster)
+			fallthrough
+		case reason == fleet.NotPlaced:
 			machines = slices.DeleteFunc(machines, func(m scheduling.Machine) bool { return m.ID == machine.ID })
 		default:
 			return made, machine.ID, err

@@ -39,7 +39,7 @@ type ClusterRef struct {
 // Restorable is what the store can restore of a cluster.
 type Restorable struct {
 	Eras []fleet.Era `json:"eras"`
-	// Unread names a backup whose record can't be read, so that the store may have more. If there is none, an operator repeats Missing here.
+	// Unread names a backup whose record can't be read, so that the store may have more.
 	Unread string `json:"unread,omitempty"`
 	// End is the last entry that can be restored.
 	End fleet.Position `json:"end,omitzero"`

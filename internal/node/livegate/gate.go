@@ -51,6 +51,9 @@ type Gate struct {
 	staggering bool
 	// took is how long the last barrier took to succeed, or to be overdue.
 	took time.Duration
+	// proved is when the latest round that has succeeded began. proving is set while Proved makes one.
+	proved  api.Uptime
+	proving bool
 }
 
 // New returns a gate that is shut.

@@ -18,6 +18,7 @@ import (
 
 	"requorum/internal/core/gate"
 	"requorum/internal/node/fatal"
+	"requorum/internal/wire/api"
 )
 
 // ErrNotSent has the only words after which etcd's Go client sends a write again. It must never be
@@ -89,6 +90,7 @@ func (g *Gate) write(ctx context.Context, req any, handler grpc.UnaryHandler) (a
 	} else if err != nil {
 		return nil, ErrNotSent
 	}
+	began := api.Now()
 	round, err := g.beginWrite()
 	if err != nil {
 		return nil, status.Errorf(codes.ResourceExhausted, "requorum: %v", err)
@@ -104,7 +106,7 @@ func (g *Gate) write(ctx context.Context, req any, handler grpc.UnaryHandler) (a
 		return nil, UnknownOutcome(shut)
 	}
 	if err == nil {
-		g.applied(round)
+		g.applied(round, began)
 	} else if (status.Code(err) == codes.Unavailable || ctx.Err() != nil) && g.LeaseLeft() > 0 {
 		return nil, err // it shows nothing, and so needs no round
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"requorum/internal/core/gate"
+	"requorum/internal/wire/api"
 )
 
 // waiters are the calls that need the same round. A round wakes no others.
@@ -100,7 +101,7 @@ func (g *Gate) launch() {
 
 // prove makes a barrier that has begun, and replaces it by a commit if it is overdue. It needs mu.
 func (g *Gate) prove(round gate.Round, by func(context.Context) error) {
-	began := time.Now()
+	began, uptime := time.Now(), api.Now()
 	g.launched = began
 	retry := time.AfterFunc(gate.RetryAfter(g.took), func() {
 		g.mu.Lock()
@@ -117,7 +118,7 @@ func (g *Gate) prove(round gate.Round, by func(context.Context) error) {
 		if by(ctx) != nil {
 			return
 		}
-		if terms := g.applied(round); terms.Committed() {
+		if terms := g.applied(round, uptime); terms.Committed() {
 			retry.Stop()
 			g.mu.Lock()
 			defer g.mu.Unlock()
@@ -127,11 +128,37 @@ func (g *Gate) prove(round gate.Round, by func(context.Context) error) {
 }
 
 // applied notes that a round's entry has been applied, and returns the terms that it was judged by.
-func (g *Gate) applied(round gate.Round) gate.Terms {
+func (g *Gate) applied(round gate.Round, began api.Uptime) gate.Terms {
 	terms := g.etcd.Terms()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.rules.Applied(round, terms)
+	if terms.Committed() {
+		g.proved = max(g.proved, began)
+	}
 	g.release()
 	return terms
+}
+
+// Proved returns the latest time at which it is known that this member's leader had no successor. If that is old, a round follows.
+func (g *Gate) Proved() api.Uptime {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.proving && api.Now().Sub(g.proved) > SlowRound {
+		g.proving = true
+		go func() {
+			g.TryRound(context.Background())
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.proving = false
+		}()
+	}
+	return g.proved
+}
+
+// TryRound waits for a new round, but for no longer than SlowRound.
+func (g *Gate) TryRound(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, SlowRound)
+	defer cancel()
+	_ = g.awaitRound(ctx, g.arrive()) // Proved has the result
 }

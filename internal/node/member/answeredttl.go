@@ -15,6 +15,7 @@ import (
 
 // The leader counts a lease's time from its grant or renewal, and a client counts it from the reply. A member can be
 // held up between the two. So it has the leader start the count again, or else takes the delay off the TTL that it answers.
+// That leader may have a successor, which counts from its own start. Only a round shows how early that can have been.
 
 var errRanOut = errors.New("the lease may have run out while this member was held up")
 
@@ -27,33 +28,46 @@ func ttlLeft(ttl int64, since api.Uptime) (int64, error) {
 	return left, nil
 }
 
-// extendAtLeader gives a lease its whole TTL, with no wait for any log. It returns that if it is known to hold, or else zero.
-func (m *member) extendAtLeader(user context.Context, id lease.LeaseID) time.Duration {
+// countsFrom must be asked before a lease is extended. Every leader then counts its TTL from that time or later,
+// since a new one adds an election's time-out.
+func (m *member) countsFrom() api.Uptime {
+	return min(api.Now(), m.gate.Proved().Add(m.node.Cfg.ElectionTimeout()))
+}
+
+// proveIfLate lets a member that was held up once name whole TTLs again.
+func (m *member) proveIfLate(ctx context.Context) {
+	if now := api.Now(); m.countsFrom() < now {
+		m.gate.TryRound(ctx)
+	}
+}
+
+// extendAtLeader gives a lease its whole TTL, with no wait for any log. It returns that if it is known to hold from since, or else zero.
+func (m *member) extendAtLeader(user context.Context, id lease.LeaseID) (_ time.Duration, since api.Uptime) {
 	var ttl int64
+	since = m.countsFrom()
 	if !m.node.leads() {
 		ttl, _ = m.node.LeaseRenew(context.WithValue(user, onlyExtend{}, true), id) // a failure has no TTL
 	} else if found := m.lessor.Lookup(id); found != nil && m.node.mayRenew(user, found) {
 		ttl = m.lessor.prolong(id)
 	}
-	return time.Duration(max(ttl, 0)) * time.Second
+	return time.Duration(max(ttl, 0)) * time.Second, since
 }
 
-// restartIfLate takes a time from which a lease has its whole TTL, and returns a later one if that is old.
-// It at most doubles the delay.
-func (m *member) restartIfLate(user context.Context, id lease.LeaseID, since api.Uptime) api.Uptime {
-	late := api.Now().Sub(since)
+// restartIfLate has the leader count again if it was asked long ago, and returns the time from which that holds, or else zero.
+func (m *member) restartIfLate(user context.Context, id lease.LeaseID, asked api.Uptime) (since api.Uptime) {
+	late := api.Now().Sub(asked)
 	if late < livegate.SlowRound {
-		return since
+		return 0
 	}
+	m.proveIfLate(user)
 	user, cancel := context.WithTimeout(user, min(late, livegate.BriefWait))
 	defer cancel()
 	_ = pace.Poll(user, func() (bool, error) { // or the old time stands
-		began := api.Now()
-		if m.extendAtLeader(user, id) == 0 {
-			return false, nil
+		ttl, from := m.extendAtLeader(user, id)
+		if ttl > 0 {
+			since = from
 		}
-		since = began
-		return true, nil
+		return ttl > 0, nil
 	})
 	return since
 }
@@ -67,7 +81,7 @@ func (m *member) grantInTime(ctx context.Context, grant func() (any, error)) (an
 	}
 	granted := reply.(*pb.LeaseGrantResponse)
 	user, _ := m.logIn(ctx)
-	if granted.TTL, err = ttlLeft(granted.TTL, m.restartIfLate(user, lease.LeaseID(granted.ID), began)); err != nil {
+	if granted.TTL, err = ttlLeft(granted.TTL, max(began, m.restartIfLate(user, lease.LeaseID(granted.ID), began))); err != nil {
 		return nil, livegate.UnknownOutcome(err)
 	}
 	return granted, nil

@@ -103,8 +103,8 @@ func TestALeaseIsRenewedEarlyForAsLongAsItsRenewalWaits(t *testing.T) {
 	t.Parallel()
 	var renewed atomic.Int64
 	s := &earlyRenewals{ServerStream: streamIn{ctx: t.Context()}, unanswered: map[int64]*unanswered{}}
-	s.extend = func(context.Context, lease.LeaseID) time.Duration {
-		return time.Duration(renewed.Add(1)-1) * time.Second // the first fails
+	s.extend = func(context.Context, lease.LeaseID) (time.Duration, api.Uptime) {
+		return time.Duration(renewed.Add(1)-1) * time.Second, 0 // the first fails
 	}
 	s.noteRequest(1, nil)
 	require.Eventually(t, func() bool { return renewed.Load() >= 3 }, soon, 10*time.Millisecond)
@@ -112,7 +112,7 @@ func TestALeaseIsRenewedEarlyForAsLongAsItsRenewalWaits(t *testing.T) {
 
 func TestARenewalThatWasHeldUpForItsWholeTTLIsRefused(t *testing.T) {
 	s := &earlyRenewals{ServerStream: streamIn{ctx: t.Context()}, unanswered: map[int64]*unanswered{}}
-	s.extend = func(context.Context, lease.LeaseID) time.Duration { return 0 }
+	s.extend = func(context.Context, lease.LeaseID) (time.Duration, api.Uptime) { return 0, 0 }
 	s.noteRequest(1, nil)
 	s.noteRenewed(1, api.Now().Add(-2*time.Second))
 	require.Equal(t, codes.Unavailable, status.Code(s.SendMsg(&pb.LeaseKeepAliveResponse{ID: 1, TTL: 2})))

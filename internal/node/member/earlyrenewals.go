@@ -23,7 +23,7 @@ type earlyRenewals struct {
 	grpc.ServerStream
 	m *member
 	// extend is the member's renewEarly.
-	extend func(context.Context, lease.LeaseID) time.Duration
+	extend func(context.Context, lease.LeaseID) (ttl time.Duration, since api.Uptime)
 
 	mu         sync.Mutex
 	unanswered map[int64]*unanswered
@@ -105,28 +105,27 @@ func (s *earlyRenewals) renew(id lease.LeaseID, u *unanswered) {
 	case <-ctx.Done():
 		return
 	}
-	began := api.Now()
 	s.mu.Lock()
-	waits := u.count > 0 && began.Sub(u.arrived) < longestRenewal
+	waits := u.count > 0 && api.Now().Sub(u.arrived) < longestRenewal
 	s.mu.Unlock()
 	if !waits || ctx.Err() != nil {
 		return
 	}
-	ttl := s.extend(ctx, id)
+	ttl, since := s.extend(ctx, id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if ttl > 0 {
-		u.renewed = max(u.renewed, began)
+		u.renewed = max(u.renewed, since)
 	}
 	if u.count > 0 {
 		u.timer.Reset(max(ttl/3, livegate.SlowRound))
 	}
 }
 
-// renewEarly returns the lease's TTL, or zero if it is not known to have been renewed.
-func (m *member) renewEarly(stream context.Context, id lease.LeaseID) time.Duration {
+// renewEarly is extendAtLeader for a stream's client, while the gate is open.
+func (m *member) renewEarly(stream context.Context, id lease.LeaseID) (time.Duration, api.Uptime) {
 	if m.gate.Shut() != nil {
-		return 0
+		return 0, 0
 	}
 	user, _ := m.logIn(stream)
 	return m.extendAtLeader(user, id)

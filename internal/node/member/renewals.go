@@ -97,6 +97,7 @@ func (b batchingLeases) answer(ctx context.Context, s pb.Lease_LeaseKeepAliveSer
 	if err := b.lessor.refusal(); err != nil {
 		return err
 	}
+	b.early.m.proveIfLate(ctx)
 	revision := b.node.KV().Rev() // one for all, so that it never goes back. It must be from before the renewals.
 	renewals := map[int64]*oneRenewal{}
 	var distinct []*oneRenewal
@@ -148,9 +149,9 @@ func (b batchingLeases) renewEach(ctx context.Context, distinct []*oneRenewal) {
 			return
 		}
 		go func() {
-			r.renewBy(b.LeaseServer)
+			r.renewBy(b.LeaseServer, b.early.m.countsFrom)
 			if r.err == nil && r.reply.TTL > 0 {
-				r.since = b.early.m.restartIfLate(ctx, lease.LeaseID(r.id), r.since)
+				r.since = max(r.since, b.early.m.restartIfLate(ctx, lease.LeaseID(r.id), r.asked))
 			}
 			close(r.done)
 			<-lane
@@ -163,10 +164,11 @@ func (b batchingLeases) polledReply(ctx context.Context, id int64) (_ *pb.LeaseK
 	b.early.mu.Lock()
 	r := b.early.unanswered[id].polled
 	b.early.mu.Unlock()
+	since = b.early.m.countsFrom() // first, so that it is of no later term than the renewal
 	if !r.stands(ctx, b.lessor) {
 		return nil, 0
 	}
-	return &pb.LeaseKeepAliveResponse{Header: b.node.header(), ID: id, TTL: r.lease.TTL()}, r.arrived
+	return &pb.LeaseKeepAliveResponse{Header: b.node.header(), ID: id, TTL: r.lease.TTL()}, min(since, r.arrived)
 }
 
 // oneRenewal is a stream of one request, for etcd's own handler.
@@ -175,19 +177,19 @@ type oneRenewal struct {
 	ctx  context.Context
 	id   int64
 	done chan struct{}
-	// Once it is done it has an error, or else a reply, whose TTL began no earlier than since.
-	since api.Uptime
-	err   error
-	reply *pb.LeaseKeepAliveResponse
+	// Once it is done it has an error, or else a reply, whose TTL began no earlier than since. The leader was last asked at asked.
+	since, asked api.Uptime
+	err          error
+	reply        *pb.LeaseKeepAliveResponse
 }
 
 // errDeposed is etcd's answer at a leader that has been held up, and can't show that it still leads.
 var errDeposed = status.Error(codes.Unknown, lease.ErrNotPrimary.Error())
 
 // renewBy repeats a renewal that an election has overtaken, and etcd then passes it on to the new leader.
-func (r *oneRenewal) renewBy(etcd pb.LeaseServer) {
+func (r *oneRenewal) renewBy(etcd pb.LeaseServer, countsFrom func() api.Uptime) {
 	r.err = pace.Poll(r.ctx, func() (bool, error) {
-		r.since = api.Now()
+		r.since, r.asked = countsFrom(), api.Now()
 		if err := etcd.LeaseKeepAlive(r); !errors.Is(err, errDeposed) {
 			return true, err
 		}

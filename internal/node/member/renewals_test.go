@@ -19,6 +19,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/pace"
+	"requorum/internal/wire/api"
 )
 
 // delayedConn holds up what is written to it.
@@ -133,7 +134,7 @@ func (d *deposedOnce) LeaseKeepAlive(s pb.Lease_LeaseKeepAliveServer) error {
 
 func TestARenewalThatAnElectionOvertakesIsMadeAgain(t *testing.T) {
 	r := oneRenewal{ctx: t.Context()}
-	r.renewBy(new(deposedOnce))
+	r.renewBy(new(deposedOnce), api.Now)
 	require.NoError(t, r.err)
 	require.EqualValues(t, 60, r.reply.TTL)
 }

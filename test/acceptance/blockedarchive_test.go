@@ -69,6 +69,15 @@ func TestABlockedClustersLastWritesAreArchived(t *testing.T) {
 
 func TestTheLastWritesBeforeAnOverrideAreArchived(t *testing.T) {
 	t.Parallel()
+	restoreToBeforeAnOverride(t, true)
+}
+
+func TestAnOverridesSourceArchivesItsLastWritesBeforeItDropsThem(t *testing.T) {
+	t.Parallel()
+	restoreToBeforeAnOverride(t, false)
+}
+
+func restoreToBeforeAnOverride(t *testing.T, othersReturn bool) {
 	u, last, mend, revive := blockedAheadOfItsStore(t)
 	u.keepShop()
 	u.eventually(func(t *assert.CollectT) {
@@ -76,7 +85,9 @@ func TestTheLastWritesBeforeAnOverrideAreArchived(t *testing.T) {
 	})
 	mend()
 	u.put(u.etcd(), "afterwards")
-	revive()
+	if othersReturn {
+		revive()
+	}
 	u.eventually(func(t *assert.CollectT) {
 		u.mustRun(t, "restore", "shop", "--to-revision", fmt.Sprint(last), "--as", "copy", "--wait", "0")
 	})

@@ -157,7 +157,11 @@ func (o *Operator) mend(ctx context.Context, c fleet.Cluster, work *mending) {
 	o.flushArchive(ctx, c) // the leader then looks again whether there is a gap
 	if work.tried.IsZero() && !work.listed.IsZero() {
 		work.tried = time.Now()
+		began, _ := c.LastOverride()
 		for _, gap := range work.gaps {
+			if gap.Last == (fleet.Position{Term: began.Generation.FirstTerm(), Index: gap.After.Index + 1}) {
+				continue // an override's leap, which no entry makes
+			}
 			slog.Warn("the archive has a gap that no copy in reach can fill", "cluster", c.Spec.Name, "from", gap.After, "to", gap.Last)
 		}
 	}

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
+	"requorum/internal/wire/api"
 )
 
 // A blocked cluster has no leader to archive its last entries, and after an override no leader's log has them.
@@ -18,6 +20,9 @@ import (
 
 // tailLookedFor is the longest between two looks at a cluster whose plan does not say how far its copies reach.
 const tailLookedFor = 5 * time.Minute
+
+// longestTailUpload is how long an override waits for that.
+const longestTailUpload = 30 * time.Second
 
 var errTailUnread = errors.New("no copy in reach has given them")
 
@@ -164,6 +169,25 @@ func (o *Operator) archiveTailsOf(ctx context.Context, c fleet.Cluster, of tailO
 		case !cert.Override.Restore && storeIsOwn(&cert.Override.Block): // a restore stores a snapshot of what it gives up
 			err = errors.Join(err, o.archiveTail(ctx, c, evidence.Committed(cert.Case), cert.At))
 		}
+	}
+	return err
+}
+
+// archiveSourcesTail comes just before an override opens, since its source then drops the old log, and may be the only copy of that.
+func (o *Operator) archiveSourcesTail(ctx context.Context, c fleet.Cluster, source fleet.VolumeID, agent string) error {
+	if c.Origin.Committed.Index == 0 || o.hints.survey(c).ArchiveOff {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestTailUpload)
+	defer cancel()
+	ways, err := o.backups.Tails(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, c.Origin.Committed, fleet.Moment{Revision: c.Origin.Revision, Time: time.Now()})
+	for _, tail := range ways {
+		request := api.FillArchiveRequest{UID: c.UID, Volume: source, Gap: tail}
+		end, failed := insist(ctx, api.FillArchive, o.Agents, agent, request)
+		if failed == nil && end == tail.After {
+			return nil
+		}
+		err = cmp.Or(failed, errTailUnread)
 	}
 	return err
 }

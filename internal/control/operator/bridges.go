@@ -79,22 +79,28 @@ func (o *Operator) storeBridge(ctx context.Context, c fleet.Cluster, source flee
 	defer stop()
 	agent := o.hints.machine(machine).Agent
 	unproved := c.Provisional != nil && c.Provisional.Before.Unproved != nil
-	if c.Opened != 0 && !c.Origin.Resum && c.Dispute == "" && !unproved && insist(ctx, api.StoreBridge, o.Agents, agent, api.BridgeRequest{Source: source, Origin: c.Origin}) == nil {
-		return nil
+	if c.Opened != 0 && !c.Origin.Resum && c.Dispute == "" && !unproved {
+		if err := o.archiveSourcesTail(ctx, c, source.Volume, agent); err != nil {
+			slog.Warn("the last revisions before an override may not be restorable", "cluster", c.Spec.Name, "error", err)
+		}
+		if _, err := insist(ctx, api.StoreBridge, o.Agents, agent, api.BridgeRequest{Source: source, Origin: c.Origin}); err == nil {
+			return nil
+		}
 	}
-	return insist(ctx, api.StoreWholeBridge, o.Agents, agent, source)
+	_, err := insist(ctx, api.StoreWholeBridge, o.Agents, agent, source)
+	return err
 }
 
 // insist repeats an upload that failed, and waits while its machine copies another database. Any other refusal ends it.
-func insist[Req any](ctx context.Context, upload rpc.Method[Req, rpc.None], client *http.Client, agent string, req Req) error {
+func insist[Req, Reply any](ctx context.Context, upload rpc.Method[Req, Reply], client *http.Client, agent string, req Req) (Reply, error) {
 	for failures := 0; ; time.Sleep(bridgeRetry) {
-		_, err := upload.Call(ctx, client, agent, req)
+		reply, err := upload.Call(ctx, client, agent, req)
 		reason := fleet.ReasonOf(err)
 		if reason == "" {
 			failures++
 		}
 		if err == nil || ctx.Err() != nil || failures == bridgeTries || reason != "" && reason != fleet.Busy {
-			return err
+			return reply, err
 		}
 	}
 }

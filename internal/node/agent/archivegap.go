@@ -28,6 +28,9 @@ func (a *agent) fillArchive(ctx context.Context, req api.FillArchiveRequest) (no
 		open = a.openMirrorLog
 	}
 	log, err := open(req)
+	if err == nil && req.Mirror == "" && !log.Has(req.Gap.Last) {
+		log, err = a.openAsideLog(req)
+	}
 	from, has := req.Gap.StartIn(log.Log)
 	if !has || req.Gap.Reaches != 0 && from != req.Gap.After { // only the store's last entry shows that a tail is of its history
 		return req.Gap.Last, err
@@ -71,10 +74,23 @@ func (a *agent) openVolumeLog(req api.FillArchiveRequest) (none logCopy, _ error
 	return volumeLog(dir, 0)
 }
 
+// openAsideLog returns the log that an override's source had, which stays until the override opens.
+func (a *agent) openAsideLog(req api.FillArchiveRequest) (none logCopy, _ error) {
+	aside, was, err := findAside(a.Machine.Volume(req.Volume))
+	if aside == nil || was.Identity.UID != req.UID {
+		return none, err
+	}
+	return copyOfLog(aside.Log(), 0)
+}
+
 func volumeLog(dir string, from fleet.Index) (logCopy, error) {
-	log, err := etcddir.LogFrom(dir, from)
+	return copyOfLog(etcddir.LogIn(dir), from)
+}
+
+func copyOfLog(dir etcddir.LogDir, from fleet.Index) (logCopy, error) {
+	log, err := dir.From(from)
 	return logCopy{log, func(after, last fleet.Position, visit func(etcddir.Excerpt) error) error {
-		x, err := etcddir.ReadExcerpt(dir, after, last, segmentBytes)
+		x, err := dir.Excerpt(after, last, segmentBytes)
 		for ; err == nil; x, err = x.Next(segmentBytes) {
 			if err := visit(x); err != nil || x.Last == last {
 				return err

@@ -31,7 +31,21 @@ type Excerpt struct {
 // ReadExcerpt reads a running member's entries up to one that is known to be committed, or about
 // maxBytes of them. It holds no file open afterwards. It refuses with Behind if the log does not have after.
 func ReadExcerpt(dataDir string, from, committed fleet.Position, maxBytes int) (Excerpt, error) {
-	m, x := walfile.Locate(dataDir), Excerpt{After: from, Last: from, Idle: true}
+	return LogIn(dataDir).Excerpt(from, committed, maxBytes)
+}
+
+// LogDir is a member's log on disk, whether or not the member runs on it.
+type LogDir struct{ dir walfile.Dir }
+
+// LogIn returns the log that a data directory's member runs on.
+func LogIn(dataDir string) LogDir { return LogDir{walfile.Locate(dataDir)} }
+
+// Log returns the one that was set aside.
+func (a Aside) Log() LogDir { return LogDir{a.dir} }
+
+// Excerpt is ReadExcerpt for this log.
+func (l LogDir) Excerpt(from, committed fleet.Position, maxBytes int) (Excerpt, error) {
+	m, x := l.dir, Excerpt{After: from, Last: from, Idle: true}
 	// A write in progress can look like damage, but not before a committed entry.
 	h, err := scanFrom(m, from.Index)
 	if at, ok := logOf(h).At(committed.Index); !ok || at != committed {
@@ -47,7 +61,12 @@ func ReadExcerpt(dataDir string, from, committed fleet.Position, maxBytes int) (
 
 // LogFrom describes a member's log from an index on, or from where it begins. The member may be running.
 func LogFrom(dataDir string, index fleet.Index) (fleet.Log, error) {
-	h, err := scanFrom(walfile.Locate(dataDir), index)
+	return LogIn(dataDir).From(index)
+}
+
+// From is LogFrom for this log.
+func (l LogDir) From(index fleet.Index) (fleet.Log, error) {
+	h, err := scanFrom(l.dir, index)
 	log := logOf(h).After(index)
 	if log.Base.Term == 0 && log.Base.Index != 0 { // its term went with a file that was purged
 		log = log.After(log.Base.Index + 1)

@@ -16,4 +16,4 @@
 
 **Cost.** Two small uploads before such a cluster opens, or up to 10 s if the store hangs.
 
-**What remains.** It opens without a base if the upload fails, since an empty cluster has nothing to wait for. Its archive then begins with its first snapshot, as before.
+**What remains.** It opens without a base if the upload fails [or is late](a-late-base-gave-a-restore-later-writes.md), since an empty cluster has nothing to wait for. Its archive then begins with its first snapshot, as before.

@@ -91,9 +91,10 @@ func (g *Gate) Writes(v View) error {
 func (g *Gate) Open(generation fleet.Generation) { g.opened = max(g.opened, generation) }
 
 // Leased reports whether the member has a lease, and the mark of its own generation.
-func (g *Gate) Leased(v View) bool { return g.marked(v) && g.LeaseLeft(v.Now) > 0 }
+func (g *Gate) Leased(v View) bool { return g.Opened(v) && g.LeaseLeft(v.Now) > 0 }
 
-func (g *Gate) marked(v View) bool { return g.opened != 0 && g.opened == v.Generation }
+// Opened reports whether it has that mark.
+func (g *Gate) Opened(v View) bool { return g.opened != 0 && g.opened == v.Generation }
 
 // mute returns why not even a finished call may be answered.
 func (g *Gate) mute(v View) error {
@@ -104,7 +105,7 @@ func (g *Gate) mute(v View) error {
 		return ErrBarred
 	case v.Frozen:
 		return ErrFrozen
-	case !g.marked(v):
+	case !g.Opened(v):
 		return ErrUnopened
 	case g.LeaseLeft(v.Now) <= 0:
 		return ErrNoLease

@@ -101,7 +101,7 @@ func (s *Store) firstDatabase(ctx context.Context, c Cluster, record fleet.Clust
 		return nil, nil
 	}
 	base, err := s.wholeBridge(ctx, c, record.Openings[0])
-	if base != nil && base.Revision < record.History { // a later history has begun
+	if base != nil && base.Revision != record.History { // a later history has begun, or it was copied after the opening
 		return nil, nil
 	}
 	return base, err

@@ -60,6 +60,7 @@ func TestANamesakesFirstDatabaseIsABaseOnlyOfItsFirstHistory(t *testing.T) {
 	}
 	require.NotNil(t, baseOf(1e9))
 	require.Nil(t, baseOf(2e9), "a rebuilt record may lack the override that began a later one")
+	require.Nil(t, baseOf(1e9-1), "a member of an earlier release gives its database even after it has taken writes")
 }
 
 func TestAWholeBridgeIsKeptAsLongAsASnapshotWouldBe(t *testing.T) {

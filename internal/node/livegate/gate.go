@@ -89,6 +89,14 @@ func (g *Gate) Leased() bool {
 	return g.rules.Leased(view)
 }
 
+// Opened reports whether the member has heard that its generation has opened.
+func (g *Gate) Opened() bool {
+	view := g.etcd.View()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.rules.Opened(view)
+}
+
 // LeaseLeft is how long the lease still runs. It is negative if there is none.
 func (g *Gate) LeaseLeft() time.Duration {
 	g.mu.Lock()

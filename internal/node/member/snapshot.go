@@ -52,6 +52,9 @@ func (m *member) exportUnopened(_ context.Context, id fleet.Identity, w http.Res
 	}
 	snapshot := m.export()
 	defer snapshot.Close()
+	if m.gate.Opened() { // the copy would be dated at the opening, and may have later writes
+		return fleet.Refuse(fleet.Mismatch, "generation %d has opened", id.Generation())
+	}
 	return sendSnapshot(impatientWriter{w}, snapshot)
 }
 

@@ -229,3 +229,20 @@ func TestASecondDefragmentationWithNoRoomSaysWhatHoldsItOff(t *testing.T) {
 	})
 	eventually(t, defragment)
 }
+
+func TestOnlyAMemberThatHasNotOpenedGivesItsFirstDatabase(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	export := func() error {
+		stream, err := api.ExportMember.Open(c.context(), c.agent, p.Address.Control, p.Identity)
+		if err == nil {
+			defer stream.Close()
+			_, err = io.Copy(io.Discard, stream)
+		}
+		return err
+	}
+	eventually(t, export)
+	serve(time.Hour, p)
+	require.Equal(t, fleet.Mismatch, fleet.ReasonOf(export()))
+}

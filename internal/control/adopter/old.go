@@ -109,7 +109,38 @@ func (o *oldCluster) list(ctx context.Context, client *clientv3.Client, how ...c
 	if err != nil {
 		return nil, err
 	}
-	return membersOf(reply.Members), nil
+	return checkListed(membersOf(reply.Members))
+}
+
+var errProxy = errors.New("it lists a member with no peer URL, as a proxy does")
+
+// checkListed passes only what a member can have said, in which each has a peer URL.
+func checkListed(listed []adoption.Member) ([]adoption.Member, error) {
+	if len(listed) == 0 || slices.ContainsFunc(listed, func(m adoption.Member) bool { return len(m.Peers) == 0 }) {
+		return nil, errProxy
+	}
+	return listed, nil
+}
+
+// refuseProxies asks each URL by itself, since an adoption takes every answer at one URL for the same member's.
+func refuseProxies(ctx context.Context, s adoption.Source, id uint64) error {
+	refusals := make([]error, len(s.Endpoints))
+	var asking sync.WaitGroup
+	for i, url := range s.Endpoints {
+		asking.Go(func() {
+			one := newOldCluster(adoption.Source{Endpoints: []string{url}, Client: s.Client}, id)
+			defer one.close()
+			client, err := one.any()
+			if err == nil {
+				_, err = one.list(ctx, client, clientv3.WithSerializable())
+			}
+			if errors.Is(err, errProxy) {
+				refusals[i] = fleet.Refuse(fleet.Mismatch, "give only the old members' own URLs, and not %s: %v", url, err)
+			}
+		})
+	}
+	asking.Wait()
+	return cmp.Or(refusals...)
 }
 
 func membersOf(all []*pb.Member) (listed []adoption.Member) {
@@ -228,7 +259,7 @@ func mayTakeWrites(ctx context.Context, s adoption.Source, id uint64) bool {
 	o := newOldCluster(s, id)
 	defer o.close()
 	listed, err := o.membersWithNoQuorum(ctx)
-	return isDenial(err) || err == nil && !adoption.Fenced(listed)
+	return isDenial(err) || errors.Is(err, errProxy) || err == nil && !adoption.Fenced(listed)
 }
 
 func listensWithTLS(ctx context.Context, url string) bool {

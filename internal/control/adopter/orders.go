@@ -102,6 +102,9 @@ func (a *Adopter) start(ctx context.Context, req api.AdoptRequest) (none rpc.Non
 	if id == 0 && err == nil { // a busy member may be slow to take a connection
 		id, err = identify(ctx, req.Source)
 	}
+	if id != 0 {
+		err = refuseProxies(ctx, req.Source, id)
+	}
 	if err := cmp.Or(err, a.Store.Sync(ctx), a.refresh(ctx)); err != nil {
 		return none, err
 	}

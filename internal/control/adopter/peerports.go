@@ -162,11 +162,13 @@ func (p *peerPorts) view(ctx context.Context, peer string) (listed []adoption.Me
 		return nil, fmt.Errorf("%s is no peer port of the cluster %x", peer, p.oldID)
 	}
 	var members []membership.Member
-	err = json.NewDecoder(response.Body).Decode(&members)
+	if err := json.NewDecoder(response.Body).Decode(&members); err != nil {
+		return nil, err
+	}
 	for _, m := range members {
 		listed = append(listed, adoption.Member{ID: fleet.MemberID(m.ID), Name: m.Name, Learner: m.IsLearner, Peers: m.PeerURLs, Clients: m.ClientURLs})
 	}
-	return listed, err
+	return checkListed(listed)
 }
 
 // widestView returns the one in which the most seats vote. While the old cluster has no quorum, it may be waiting for those.

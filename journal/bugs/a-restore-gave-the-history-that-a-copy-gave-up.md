@@ -10,6 +10,6 @@
 
 **Not chosen.** Storing the kept history's earlier entries, which would put two histories under the same revisions. Moving the other history aside, which a crash would leave half done, and which earlier releases could not restore.
 
-**Cost.** The refusal also covers the moments before the two parted, and those of a sound cluster that was overridden past a stray object. They can't be restored in place any more. The check follows the replay, since only that gives a time's revision. Each restore takes one more listing. An operator of an earlier release does not refuse, and nor does another installation.
+**Cost.** The refusal also covers the moments before the two parted, and those of a sound cluster that was overridden past a stray object. They can't be restored in place any more. The check follows the replay, since only that gives a time's revision. Each restore takes one more listing. An operator of an earlier release does not refuse. The refusal has since got [a note of its own](a-sound-copy-lost-its-restores.md).
 
 **Test.** `acceptance` `TestAfterAnOverrideOfACopyNoRestoreGivesTheOtherHistoryUnasked`. It replaces an expected failure that took any failed restore for a pass.

@@ -29,6 +29,9 @@ func (s *Server) override(ctx context.Context, req message.OverrideRequest) (fle
 	if look.Record.Inherited {
 		return fleet.Override{}, fleet.Refuse(fleet.Mismatch, "%s takes no override: %s", req.Cluster, look.Record.Blocked.Why)
 	}
+	if err := s.checkClaimed(ctx); err != nil {
+		return fleet.Override{}, err
+	}
 	if err := s.preferArchive(ctx, look); err != nil {
 		return fleet.Override{}, err
 	}

@@ -100,3 +100,19 @@ func TestARestoreThatNeverOpenedIsListedAsReplaced(t *testing.T) {
 	require.NoError(t, bed.Store.Delete(t.Context(), record))
 	require.Equal(t, want, outcomes(), "the outcome outlives the certificates")
 }
+
+func TestACopyTakesNoOverrideUntilItHasClaimedTheStore(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.Add(blockedBilling())
+	override := func() string {
+		return string(reasonOf(call(t, bed, pki.Admin, api.GiveOverride, message.OverrideRequest{Cluster: "billing", Plan: "p-billing", Reason: "fire"})))
+	}
+	bed.Backups.WriteAs("fleet", "original")
+	require.NoError(t, bed.Backups.Claim(t.Context(), "it came first"))
+	bed.Backups.WriteAs("fleet", "copy")
+	require.EqualValues(t, fleet.Mismatch, override())
+	require.Nil(t, bed.Record("billing").Override)
+
+	require.NoError(t, bed.Backups.Claim(t.Context(), "the original is gone"))
+	require.Empty(t, override())
+}

@@ -40,14 +40,12 @@ func (o *Operator) tellStore(ctx context.Context, tell reconcile.TellStore) erro
 		if err := o.store.ShareOverrides(ctx, was.Spec.Name); err != nil {
 			return fmt.Errorf("generation %d stays shut until the backup store has its record and its override: %w", next.Opened, err)
 		}
-		if err := o.awaitBridge(ctx, was); err != nil {
-			return fmt.Errorf("generation %d stays shut until the backup store has a base for its history: %w", next.Opened, err)
+		from, err := o.noteParting(ctx, was)
+		if err != nil {
+			return fmt.Errorf("generation %d stays shut until the backup store knows whether it has another history: %w", next.Opened, err)
 		}
-	}
-	if before := was; tell.Override && was.Provisional != nil {
-		before.State = was.Provisional.Before
-		if err := o.noteBehind(ctx, before); err != nil { // a restore goes by that note
-			return fmt.Errorf("generation %d stays shut until the backup store knows that it has another history: %w", next.Opened, err)
+		if err := o.awaitBridge(ctx, from); err != nil {
+			return fmt.Errorf("generation %d stays shut until the backup store has a base for its history: %w", next.Opened, err)
 		}
 	}
 	if begins {

@@ -52,20 +52,9 @@ func (s *Store) behind(ctx context.Context, c Cluster, objects listing) map[flee
 	return lacked
 }
 
-// OwnFrom returns the first revision from which the store has only the history that a cluster went on with. It is zero
-// unless an override kept the members' history of a generation that was blocked for lacking the store's.
-func (s *Store) OwnFrom(ctx context.Context, c Cluster) (from fleet.Revision, _ error) {
+// WasBehind reports whether NoteBehind was ever given a generation. Its block may have ended since.
+func (s *Store) WasBehind(ctx context.Context, c Cluster, g fleet.Generation) (bool, error) {
 	notes, err := s.objects(ctx, s.behindPrefix(ctx, c))
-	blocked := s.behind(ctx, c, notes)
-	if err != nil || len(blocked) == 0 {
-		return 0, err
-	}
-	a, err := s.Account(ctx, c)
-	for _, held := range a.Records {
-		r := held.Record
-		if _, was := blocked[r.Origin.After]; was && BeginsHistory(r) && r.Origin.Backup == nil {
-			from = max(from, r.History)
-		}
-	}
-	return from, err
+	_, noted := s.behind(ctx, c, notes)[g]
+	return noted, err
 }

@@ -144,6 +144,10 @@ func (o *Operator) shut(ctx context.Context, c fleet.Cluster, mayLack func(conte
 
 // sealIfPaused stops the members of a blocked cluster that has no worker to do so.
 func (o *Operator) sealIfPaused(ctx context.Context, c fleet.Cluster) error {
+	return o.sealSomeIfPaused(ctx, c, func(fleet.Member) bool { return true })
+}
+
+func (o *Operator) sealSomeIfPaused(ctx context.Context, c fleet.Cluster, wanted func(fleet.Member) bool) error {
 	if o.pauseOf(c) == nil {
 		return nil
 	}
@@ -153,6 +157,9 @@ func (o *Operator) sealIfPaused(ctx context.Context, c fleet.Cluster) error {
 	}
 	var all errgroup.Group
 	for _, m := range r.Members {
+		if !wanted(m) {
+			continue
+		}
 		all.Go(func() error {
 			seal := message.TestifyRequest{VolumeRef: message.VolumeRef{UID: r.UID, Volume: m.Volume}, Seal: r.Generation}
 			if _, err := ask(ctx, archiveTimeout, api.Testify, o.Agents, o.hints.machine(m.Machine).Agent, seal); err != nil {

@@ -200,3 +200,23 @@ func TestABlockStandsWhileTheStoreShowsAnythingThatTheClusterMayLack(t *testing.
 	require.NoError(t, os.RemoveAll(filepath.Dir(segments[0])))
 	require.False(t, blocked())
 }
+
+func TestAPausedClusterThatIsBehindIsSealedOnceItsMembersAreHeard(t *testing.T) {
+	t.Parallel()
+	o := takeOver(t)
+	o.peers = &peers{o: o.Operator, alive: []fleet.OperatorID{o.id}}
+	var sealed atomic.Bool
+	api.Testify.Handle(o.mux, func(_ context.Context, req message.TestifyRequest) (none fleet.Testimony, _ error) {
+		sealed.Store(req.Volume == "a.1" && req.Seal == 1)
+		return none, nil
+	})
+	require.NoError(t, o.change(t.Context(), func(c *fleet.Cluster) {
+		c.Pause = &fleet.Pause{Until: time.Now().Add(time.Hour)}
+		c.BlockBehindStore(takenEnd)
+	}))
+	go o.notePausedBlocks(t.Context())
+	require.Eventually(t, func() bool {
+		o.hints.take("m", api.Report{Full: true, Volumes: []api.VolumeHint{{Volume: "a.1", UID: "u", Running: true}}}, true)
+		return sealed.Load()
+	}, time.Minute, 10*time.Millisecond)
+}

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,7 +41,7 @@ func (o *Operator) eachPaused(yield func(*ledger.Record) bool) {
 }
 
 // notePausedBlocks keeps on record which paused clusters are down or blocked. No worker looks at them, and people
-// must still see which will not come back when the pause ends. It takes no step.
+// must still see which will not come back when the pause ends. Its only step is to seal what a claim of the store could not reach.
 func (o *Operator) notePausedBlocks(ctx context.Context) {
 	downSince := map[fleet.ClusterUID]time.Time{}
 	every(ctx, reconcile.RoutineEvery, func() {
@@ -48,6 +49,9 @@ func (o *Operator) notePausedBlocks(ctx context.Context) {
 		looks.SetLimit(pausedAtOnce)
 		stillDown := map[fleet.ClusterUID]time.Time{}
 		for r := range o.eachPaused {
+			if r.BehindStore() && r.Override == nil && slices.ContainsFunc(r.Members, o.seenRunning) {
+				looks.Go(func() error { return o.sealSomeIfPaused(ctx, r.Cluster, o.seenRunning) })
+			}
 			if r.Unproved != nil || r.Deleting || r.Override != nil {
 				continue
 			}
@@ -68,6 +72,11 @@ func (o *Operator) notePausedBlocks(ctx context.Context) {
 		}
 		downSince = stillDown
 	})
+}
+
+func (o *Operator) seenRunning(m fleet.Member) bool {
+	s := o.hints.sighting(m.Machine, m.Volume)
+	return s.Known && s.Running
 }
 
 // noteBlock writes nothing if the record has changed since it was r.

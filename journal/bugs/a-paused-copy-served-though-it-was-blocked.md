@@ -1,0 +1,13 @@
+# A paused copy served though it was blocked
+
+**Found by** a model tester of the claim.
+
+**How it showed.** A paused copy's machines were cut off during a claim, which blocked their cluster. They came back, and served without the original's writes until the pause ended.
+
+**Cause.** Only the claim itself sealed a paused cluster, since that has no worker.
+
+**Fix.** The loop that watches paused clusters seals each member of such a cluster that a report shows running.
+
+**What remains.** Members that clients can reach and operators can't are not stopped before their leases end. The claim exits 3 and names the cluster.
+
+**Test.** `operator` `TestAPausedClusterThatIsBehindIsSealedOnceItsMembersAreHeard`.

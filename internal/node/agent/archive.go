@@ -257,8 +257,10 @@ func (a *agent) noteArchived(p *process) (fleet.Index, error) {
 func (a *agent) flushArchive(ctx context.Context, id fleet.Identity) (none rpc.None, _ error) {
 	const patience, poll = 5 * time.Second, 20 * time.Millisecond
 	p, err := a.processOf(id)
-	if err != nil || a.ArchiveEvery <= 0 {
+	if err != nil {
 		return none, err
+	} else if a.ArchiveEvery <= 0 {
+		return none, a.compareUnarchived(ctx, p)
 	}
 	proved, err := api.LookMember.Call(ctx, a.members, p.Address.Control, api.LookRequest{Identity: id, Prove: patience})
 	if err != nil {

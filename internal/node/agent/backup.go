@@ -60,6 +60,7 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 			return *newest, nil
 		}
 	}
+	store.TimeEntriesBy(func(last fleet.Position) backup.TimedEntry { return lastTimed(volume.DataDir(p.Volume), last) })
 	taken, err := a.storeSnapshot(ctx, p, state.Bytes, store, cluster, cmp.Or(req.BytesPerSecond, defaultBackupRate))
 	if err != nil {
 		if fleet.ReasonOf(err) == "" && ctx.Err() == nil { // the store may be full

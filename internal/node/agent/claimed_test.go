@@ -1,6 +1,8 @@
 package agent_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"math"
 	"os"
@@ -160,4 +162,58 @@ func TestNoRestoreTakesASegmentThatAFormerOwnerLeft(t *testing.T) {
 	theirs.At = own.At.Add(time.Second)
 	require.NoError(t, store.PutSegment(t.Context(), stored, &theirs, contents))
 	require.ErrorContains(t, restore(), "two histories")
+}
+
+// compareWithATwinsSnapshot has a member that archives nothing compare its log with its original's snapshot. That ends at
+// an entry of the log's term and index, and is younger. change edits the snapshot's record.
+func compareWithATwinsSnapshot(t *testing.T, change func(record map[string]any)) (flushed, backedUp error) {
+	w := newWorld(t)
+	m := w.newMachine()
+	m.ArchiveEvery = 0
+	claimInTurn(t, w, m.BackupURL, "original")
+	m.restartAgent("")
+	c := m.create("shop")
+	c.write(5)
+	path := filepath.Join(c.BackupURL, must(m, api.TakeBackup, api.BackupRequest{Identity: c.id}).Key+".v1.json")
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var record map[string]any
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	require.NoError(t, decoder.Decode(&record))
+	change(record)
+	text, err = json.Marshal(record)
+	require.NoError(t, errors.Join(err, os.WriteFile(path, text, 0o600)))
+
+	c.write(5)
+	claimInTurn(t, w, c.BackupURL, "copy")
+	c.restartAgent("")
+	w.eventually("the member serves", func() bool {
+		_, flushed = call(m, api.FlushArchive, c.id)
+		_, backedUp = call(m, api.TakeBackup, api.BackupRequest{Identity: c.id})
+		settled := func(err error) bool { return err == nil || fleet.ReasonOf(err) == fleet.Diverged }
+		return settled(flushed) && settled(backedUp)
+	})
+	return flushed, backedUp
+}
+
+func TestWithNoArchiveASoundCopyGoesOnFromItsOriginalsSnapshot(t *testing.T) {
+	require.NoError(t, errors.Join(compareWithATwinsSnapshot(t, func(map[string]any) {})))
+}
+
+func TestWithNoArchiveASnapshotShowsWhoseHistoryItHas(t *testing.T) {
+	flushed, backedUp := compareWithATwinsSnapshot(t, func(record map[string]any) {
+		require.Contains(t, record, "lastTimed")
+		record["lastTimed"].(map[string]any)["at"] = time.Now()
+	})
+	refused(t, fleet.Diverged, flushed)
+	refused(t, fleet.Diverged, backedUp)
+}
+
+func TestWithNoArchiveAnEarlierReleasesSnapshotIsNotTakenOnTrust(t *testing.T) {
+	var passed error
+	if errors.Join(compareWithATwinsSnapshot(t, func(record map[string]any) { delete(record, "lastTimed") })) == nil {
+		passed = errors.New("a snapshot that may be of another history was passed")
+	}
+	known.Bug{Name: "an-earlier-releases-snapshot-hides-another-history", Symptom: "was passed"}.Always(t, passed)
 }

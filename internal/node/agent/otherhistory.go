@@ -62,6 +62,22 @@ func readStoreEnd(ctx context.Context, store *backup.Store, c backup.Cluster, di
 	return end, err
 }
 
+// compareUnarchived stands in for a round of the archive, which would compare the log with a store that was taken over.
+func (a *agent) compareUnarchived(ctx context.Context, p *process) error {
+	store, err := a.archiveStore()
+	if err != nil {
+		return nil //nolint:nilerr // the next snapshot compares them
+	}
+	c := backup.Cluster{Name: p.Identity().Volume.Cluster(), UID: p.Identity().UID}
+	if awaits, _ := store.AwaitsAgreement(ctx, c); !awaits { // likewise after a failure
+		return nil
+	}
+	if err = store.MayWrite(ctx); err == nil {
+		_, err = readStoreEnd(ctx, store, c, volume.DataDir(p.Volume))
+	}
+	return err
+}
+
 // compareLog frees a blocked cluster, so unlike readStoreEnd it passes nothing that it can't compare.
 func (a *agent) compareLog(ctx context.Context, req api.CompareLogRequest) (none rpc.None, _ error) {
 	log, err := a.openVolumeLog(api.FillArchiveRequest{UID: req.UID, Volume: req.Volume})
@@ -85,6 +101,8 @@ func (a *agent) compareLog(ctx context.Context, req api.CompareLogRequest) (none
 	if end.lastSegment().Last != req.End { // only its time can show that a snapshot's entry is the log's
 		if at := timeOfEntry(dir, req.End); at.IsZero() || at.Sub(end.base.At) > clockSkew {
 			return none, otherHistory(fleet.Behind, c, req.End)
+		} else if err := agreesWithSnapshot(ctx, store, c, dir, end.base); err != nil {
+			return none, err
 		}
 	}
 	return none, log.agreesWith(ctx, store, c, end.lastSegment())
@@ -105,6 +123,11 @@ func (e storeEnd) compare(ctx context.Context, store *backup.Store, c backup.Clu
 		return perhapsOtherHistory(ctx, store, c, newest)
 	case newest.Index == 0:
 		return nil
+	}
+	if last.Last != newest {
+		if err := agreesWithSnapshot(ctx, store, c, dir, e.base); err != nil {
+			return err
+		}
 	}
 	from := newest.Index - 1
 	if len(e.segments) > 0 {
@@ -134,6 +157,41 @@ func perhapsOtherHistory(ctx context.Context, store *backup.Store, c backup.Clus
 // cluster no segment to compare, and its own last entry is then far older than any two clocks differ.
 func writtenSince(dir string, b fleet.Backup) bool {
 	return b.Applied.Index != 0 && timeOfEntry(dir, b.Applied).Sub(b.At) > clockSkew
+}
+
+// agreesWithSnapshot refuses if a log has another entry where the snapshot of a store that was taken over has its last timed one.
+func agreesWithSnapshot(ctx context.Context, store *backup.Store, c backup.Cluster, dir string, b fleet.Backup) error {
+	if awaits, err := store.AwaitsAgreement(ctx, c); !awaits {
+		return err
+	}
+	theirs, err := store.LastTimed(ctx, b)
+	if err != nil || theirs.Index == 0 {
+		return err
+	}
+	if own := lastTimed(dir, b.Applied); own.Index != 0 && (own.Index != theirs.Index || !own.At.Equal(theirs.At)) {
+		return otherHistory(fleet.Diverged, c, b.Applied)
+	}
+	return nil
+}
+
+// lastTimed returns a log's last entry that bears a time, among the few that end at a position. Elections and changes of members bear none.
+func lastTimed(dir string, last fleet.Position) (found backup.TimedEntry) {
+	const few = 16
+	log, err := volumeLog(dir, last.Index-min(last.Index, few))
+	if err != nil || !log.Has(last) || log.Base == last {
+		return found
+	}
+	if log.each(log.Base, last, func(x etcddir.Excerpt) error {
+		for index, at := range x.Times() {
+			if !at.IsZero() {
+				found = backup.TimedEntry{Index: index, At: at}
+			}
+		}
+		return nil
+	}) != nil {
+		return backup.TimedEntry{}
+	}
+	return found
 }
 
 // timeOfEntry is zero if the log lacks the entry, or that has no time.

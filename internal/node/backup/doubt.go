@@ -24,6 +24,8 @@ type record struct {
 	Bridge bool `json:"bridge,omitzero"`
 	// StoredBy is the writer's mark.
 	StoredBy string `json:"storedBy,omitzero"`
+	// LastTimed is zero if the writer's log showed none.
+	LastTimed TimedEntry `json:"lastTimed,omitzero"`
 }
 
 // doubt is a dispute in the generations (after, through]. Its key says all of it, so that a listing needs no read.

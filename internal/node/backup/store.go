@@ -38,6 +38,8 @@ type Store struct {
 	// writer is set for an operator or an agent, and operators for an agent.
 	writer    *writer
 	operators Operators
+	// lastTimed is what TimeEntriesBy was given, or nil.
+	lastTimed func(fleet.Position) TimedEntry
 	// names is what Names last read.
 	names atomic.Value
 	// listsRevoked is what OwnedSince was when this process last wrote RevokedKey.

@@ -90,6 +90,9 @@ func (s *Store) put(ctx context.Context, c Cluster, b record, snapshot io.Reader
 	if b.Bridge {
 		b.Key += wholeSuffix
 	}
+	if s.lastTimed != nil {
+		b.LastTimed = s.lastTimed(b.Applied)
+	}
 	// An upload under a missing mount would fill the local disk, and be no backup.
 	if err := s.marked(ctx); err != nil {
 		return fleet.Backup{}, err

@@ -8,6 +8,6 @@
 
 **Fix.** The loop that watches paused clusters seals each member of such a cluster that a report shows running.
 
-**What remains.** Members that clients can reach and operators can't are not stopped before their leases end. The claim exits 3 and names the cluster.
+**What remains.** In the tester's case the cluster took 10 writes in the half second before the seal, where it had taken 800. Voters that reach each other renew their own serving leases, so nothing can stop them before an operator reaches one. That holds with no pause too. The claim exits 3 and names the cluster.
 
 **Test.** `operator` `TestAPausedClusterThatIsBehindIsSealedOnceItsMembersAreHeard`.

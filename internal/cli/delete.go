@@ -65,6 +65,8 @@ type deletion struct {
 
 	// reached is the cluster's revision when it had the keys of the first of Backups.
 	reached fleet.Revision
+	// storesLastWrites is set if this order has the deletion wait for that.
+	storesLastWrites bool
 	// inherited is set if the record only stood for another fleet's cluster.
 	inherited bool
 	// values says whether they are encrypted, if that is known.
@@ -102,7 +104,8 @@ func deleteCommand(g *globals) *cobra.Command {
 				}
 				d.LastBackup = &taken
 			}
-			order := api.DeleteRequest{Cluster: name, UID: record.UID, ConfirmedStopped: stopped, NoLastWrites: noBackup && record.OwesLastWrites()}
+			order := api.DeleteRequest{Cluster: name, UID: record.UID, ConfirmedStopped: stopped, NoLastWrites: noBackup && (record.OwesLastWrites() || record.MayHaveOwedLastWrites())}
+			d.storesLastWrites = d.LastBackup != nil || !noBackup && record.MayHaveOwedLastWrites()
 			if err := client.Delete(ctx, order, d.LastBackup != nil, func() error { return nil }); err != nil {
 				return g.try(err, "explain %s", name)
 			}
@@ -216,7 +219,7 @@ func (g *globals) showDeletion(w io.Writer, d deletion) {
 			counted(len(d.Backups), "backup"), d.values, d.Backups[0].Revision, timestamp(d.Backups[0].At), oneLine(d.Backups[0].Key))
 		fmt.Fprintf(w, "To undo the deletion, fetch that file and: %s\n", g.command("import %s FILE", d.Cluster))
 	}
-	if d.LastBackup != nil {
+	if d.storesLastWrites {
 		fmt.Fprintf(w, "Any later write is stored too. To get back all of them, once it has left: %s\n", g.command("restore %s --uid %s --latest --as NEW", d.Cluster, d.UID))
 	} else if n := len(d.Eras); n > 0 && d.Eras[n-1].To.Revision > d.reached {
 		fmt.Fprintf(w, "To get back all that is archived: %s\n", g.command("restore %s --uid %s --to-revision %d --as NEW", d.Cluster, d.UID, d.Eras[n-1].To.Revision))

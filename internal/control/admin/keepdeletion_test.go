@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/control/admin/admintest"
+	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
 )
 
@@ -21,4 +22,25 @@ func TestADeletionIsInTheStoreWhenItReturns(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, holdings, 1)
 	require.True(t, holdings[0].Deleting, "a rebuild would not know")
+}
+
+func TestADeletionThatIsRepeatedAfterARebuildOwesItsLastWrites(t *testing.T) {
+	bed := admintest.Start(t)
+	for name, test := range map[fleet.ClusterName]struct {
+		cause          fleet.Reason
+		declined, owes bool
+	}{
+		"condemned":  {cause: fleet.Condemned, owes: true},
+		"store-away": {cause: fleet.StoreAway, owes: true},
+		"no-backup":  {cause: fleet.Condemned, declined: true},
+		"behind":     {cause: fleet.Behind},
+	} {
+		c := admintest.Healthy(name, "z0r0m0", "z1r0m0", "z2r0m0")
+		c.Record.Unproved = &fleet.Block{Cause: test.cause}
+		bed.Add(c)
+		for range 2 {
+			give(t, bed, api.Delete, api.DeleteRequest{Cluster: name, UID: bed.Record(name).UID, NoLastWrites: test.declined})
+			require.Equal(t, test.owes, bed.Record(name).OwesLastWrites(), name)
+		}
+	}
 }

@@ -127,12 +127,17 @@ func (s *Server) orderDeletion(ctx context.Context, req api.DeleteRequest, backe
 	if req.ConfirmedStopped && rpc.Caller(ctx).Role == pki.Provisioner {
 		return rpc.None{}, fleet.Refuse(fleet.Denied, "only an admin may confirm that members are stopped")
 	}
+	if r, _ := s.Store.Cached(req.Cluster); !backedUp && !req.NoLastWrites && r.MayHaveOwedLastWrites() {
+		if err := s.checkOperators(ctx, req.Cluster); err != nil {
+			return rpc.None{}, err
+		}
+	}
 	err := s.update(doing(ctx, "deleted (UID %s)", req.UID), req.Cluster, func(c *fleet.Cluster) (bool, error) {
 		if c.UID != req.UID {
 			return false, fleet.Refuse(fleet.Mismatch, "%s is now another cluster of the same name", req.Cluster)
 		}
 		changed := !c.Deleting || req.ConfirmedStopped && !c.ConfirmedStopped
-		if backedUp && !c.Deleting && c.Opened != 0 {
+		if !req.NoLastWrites && (backedUp && !c.Deleting && c.Opened != 0 || c.MayHaveOwedLastWrites()) {
 			c.OweLastWrites()
 		} else if req.NoLastWrites && c.OwesLastWrites() {
 			c.SettleLastWrites()

@@ -14,3 +14,12 @@ func (c *Cluster) OweLastWrites() { c.Baseless = afterTheLast }
 
 // SettleLastWrites is for when the store has them, or a person has given them up.
 func (c *Cluster) SettleLastWrites() { c.Baseless = 0 }
+
+// MayHaveOwedLastWrites reports whether a deletion must store the last writes though it takes no backup. The cluster is then
+// blocked after a rebuild, for an earlier order that may have owed them, or for want of the store, which would show one.
+// No block of those has its last entries archived. It is false if they may not follow from what the store has.
+func (c Cluster) MayHaveOwedLastWrites() bool {
+	b := c.Unproved
+	return b != nil && (b.Cause == Condemned || b.Cause == StoreAway) && b.Reach == Position{} &&
+		!c.Deleting && !c.Guessed && c.Opened != 0 && c.KnowsUID()
+}

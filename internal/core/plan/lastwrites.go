@@ -28,3 +28,8 @@ func (p *planner) storeLastWrites() {
 	p.out.Verdict, p.out.Block = Blocked, &block
 	p.conclude("The deletion waits for a majority of the volumes, to store the cluster's last writes. "+otherwise, p.Cluster.Spec.Name)
 }
+
+// destroyedBeforeRebuild reports whether a rebuild brought the cluster back with no volume left to store anything from.
+func (p *planner) destroyedBeforeRebuild() bool {
+	return p.Cluster.Unproved != nil && len(p.members(func(m fleet.Member) bool { return !p.gone(m.Volume) })) == 0
+}

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
 )
 
 func TestADeletionDestroysNothingUntilAMajoritysFreshestLogIsStored(t *testing.T) {
@@ -29,4 +32,19 @@ func TestADeletionDestroysNothingUntilAMajoritysFreshestLogIsStored(t *testing.T
 	s.testify(3, 12, 1)
 	s.next()
 	require.Len(t, s.Cluster.Retired, 3)
+}
+
+func TestADeletionAfterARebuildWaitsOnlyWhileAVolumeIsLeft(t *testing.T) {
+	s := healthy(3)
+	s.Cluster.Deleting, s.Cluster.Unproved = true, &fleet.Block{Cause: fleet.Condemned}
+	s.Cluster.OweLastWrites()
+	s.strand(1, 2, 3)
+	for n := 1; n <= 3; n++ {
+		s.next()
+		s.after(time.Hour)
+		require.Len(t, s.Cluster.Members, 3)
+		s.see(n, func(v *Seen) { v.Where.Status, v.Agent = scheduling.Gone, nil })
+	}
+	s.next()
+	require.Empty(t, s.Cluster.Members)
 }

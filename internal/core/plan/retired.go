@@ -110,7 +110,7 @@ func (p *planner) deleteCluster() {
 			p.conclude("The cluster is being deleted, and its members are being sealed.")
 			return
 		}
-		if c.OwesLastWrites() {
+		if c.OwesLastWrites() && !p.destroyedBeforeRebuild() {
 			p.storeLastWrites()
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -15,6 +16,10 @@ func (c *Client) Delete(ctx context.Context, req api.DeleteRequest, backedUp boo
 		order = api.DeleteBackedUp
 	}
 	_, err := ChangeIf(ctx, c, order, req, check)
+	if req.NoLastWrites && fleet.ReasonOf(err) == fleet.Invalid { // release ddde32ba lacks the field, and stores none anyway
+		req.NoLastWrites = false
+		_, err = ChangeIf(ctx, c, order, req, check)
+	}
 	if errors.Is(err, rpc.ErrNoSuchCall) {
 		return api.TooOldToDelete("an operator", req.Cluster)
 	}

@@ -144,7 +144,7 @@ type DeleteRequest struct {
 	UID     fleet.ClusterUID  `json:"uid"`
 	// ConfirmedStopped is a person's word that the members which can't be sealed are off.
 	ConfirmedStopped bool `json:"confirmedStopped,omitempty"`
-	// NoLastWrites lets a deletion that waits to store its last writes go on without them.
+	// NoLastWrites lets a deletion go on without storing its last writes.
 	NoLastWrites bool `json:"noLastWrites,omitzero"`
 }
 

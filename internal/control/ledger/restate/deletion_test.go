@@ -67,3 +67,24 @@ func TestMachinesRememberADeletionThatTheStoreDidNotTake(t *testing.T) {
 	found.Ordered[0].UID = "earlier"
 	require.Nil(t, with(running(1, 3), found).Unproved, "the order was for a namesake")
 }
+
+func TestARepeatedDeletionOwesOnlyWritesThatFollowTheStores(t *testing.T) {
+	at := func(g fleet.Generation, i fleet.Index) fleet.Position {
+		return fleet.Position{Term: g.FirstTerm(), Index: i}
+	}
+	for end, owes := range map[fleet.Position]bool{{}: true, at(2, 200): true, at(2, 201): false} {
+		found := Findings{Volumes: whole(2, 3), Stored: []Stored{{UID: uid, Deleting: true, End: end}}}
+		c := with(running(2, 3), found)
+		require.Equal(t, fleet.Condemned, c.Unproved.Cause)
+		require.Equal(t, owes, c.MayHaveOwedLastWrites(), end)
+		require.Equal(t, c.Unproved, lookAgain(c, found).Unproved)
+	}
+}
+
+func TestADeletionKeepsItsDebtWhenAVolumeHasALaterRecord(t *testing.T) {
+	left, volumes := running(1, 3), whole(2, 3)
+	left.Deleting = true
+	left.OweLastWrites()
+	volumes[0].Copy = &fleet.RecordCopy{Fleet: "ours", Version: 90, Record: running(2, 3)}
+	require.True(t, with(left, Findings{Volumes: volumes}).OwesLastWrites())
+}

@@ -195,6 +195,9 @@ func (f Findings) newestRecord(left fleet.RecordCopy, uid fleet.ClusterUID) flee
 		c.Unproved = nil
 	}
 	if was := left.Record; was.UID == uid || was.UID == fleet.UnknownUID(f.Name) && mayHold(was, uid) {
+		if was.OwesLastWrites() && !c.Deleting {
+			c.OweLastWrites()
+		}
 		c.Deleting, c.Pause = c.Deleting || was.Deleting, was.Pause
 		c.LeaseBound.Longest = max(c.LeaseBound.Longest, was.LeaseBound.Longest) // a later generation's copy may be older than a raise
 	}

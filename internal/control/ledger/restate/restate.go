@@ -96,6 +96,10 @@ func Record(left fleet.RecordCopy, found Findings) (fleet.Cluster, bool) {
 		c.BlockBehindStore(end)
 	} else if c.Unproved == nil && !c.Deleting && c.Dispute == "" && r.lacksStoresEnd() {
 		c.BlockBehindStore(r.end)
+	} else if c.Unproved != nil && c.Unproved.Cause == fleet.Condemned && !c.Deleting && (behind || r.lacksStoresEnd()) {
+		lacking := *c.Unproved // so that its deletion adds nothing to the store's history
+		lacking.Reach = cmp.Or(end, r.end)
+		c.Unproved = &lacking
 	}
 	return c, exists
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -145,4 +146,22 @@ func TestAnUpgradeRevivesNoTokenOfAnEarlierRelease(t *testing.T) {
 		result = errors.New("nobody knows of a use, and it is taken")
 	}
 	known.Bug{Name: "an-upgrade-revives-undated-tokens", Symptom: "it is taken"}.Always(t, result)
+}
+
+func TestAMemberThatIsToldToStopNotesItsLastUses(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.create(fleet.AsSource)
+	cmd := p.command()
+	cmd.Env = append(cmd.Env, forgetful+"=86400") // so that no routine note is made
+	p.launch(cmd).state()
+	serve(time.Hour, p)
+	c.enableAuth(p.client())
+	login := p.login()
+	time.Sleep(time.Second) // its date has whole seconds
+	used, kv := time.Now().Truncate(time.Second), pb.NewKVClient(p.dial(c.tenant))
+	eventually(t, func() error { return errOf(kv.Range(login, &pb.RangeRequest{Key: key})) })
+	p.signal(syscall.SIGTERM)
+	<-p.exited
+	p.run().awaitUse(serialOf(login), used.Add(-time.Millisecond))
 }

@@ -48,6 +48,10 @@ type logins struct {
 	passwords passwords
 	untold    untold
 
+	// writing guards written, which is the note on the volume.
+	writing sync.Mutex
+	written notedLogins
+
 	mu   sync.Mutex
 	used map[string]usage
 }
@@ -111,13 +115,24 @@ func (l *logins) prune(now time.Time) {
 func (m *member) shareLogins(ctx context.Context) {
 	go m.fetchLogins(ctx)
 	go m.tellMissed(ctx)
-	var noted notedLogins
 	for shared := time.Now(); pace.Sleep(ctx, shareEvery()); {
 		now := time.Now()
 		m.logins.prune(now)
 		go m.shareUses(ctx, shared)
-		shared, noted = now, m.writeLogins(noted)
+		shared = now
+		m.writeLogins()
 	}
+}
+
+// leaveLogins is for a member that has answered its last call. It does not wait long for a peer that may be stopping too.
+func (m *member) leaveLogins(ctx context.Context) {
+	if !m.isBooted() {
+		return
+	}
+	m.writeLogins()
+	ctx, cancel := context.WithTimeout(ctx, tellWait)
+	defer cancel()
+	m.shareUses(ctx, time.Now().Add(-untoldFor()))
 }
 
 // tellWait bounds a call that only passes news on, and is made again if it fails.

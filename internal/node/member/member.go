@@ -133,6 +133,7 @@ func (m *member) run(ctx context.Context) error {
 		return context.Cause(life)
 	case <-ctx.Done():
 		m.stop(life)
+		m.leaveLogins(life)
 		return nil
 	}
 }

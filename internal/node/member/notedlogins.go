@@ -54,11 +54,14 @@ func (m *member) loginsEnvelope() durable.Envelope {
 	return durable.Envelope{Version: loginsVersion, Owner: string(m.Identity.UID) + "/" + loginsFile}
 }
 
-// writeLogins takes the note that is on the volume, and returns the one that is there afterwards.
-func (m *member) writeLogins(was notedLogins) notedLogins {
-	next := m.logins.noted()
-	if !m.node.AuthStore().IsAuthEnabled() || next.Began == was.Began && maps.Equal(next.Used, was.Used) {
-		return was
+// writeLogins makes a new note, if there is any news.
+func (m *member) writeLogins() {
+	l := &m.logins
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	next := l.noted()
+	if !m.node.AuthStore().IsAuthEnabled() || next.Began == l.written.Began && maps.Equal(next.Used, l.written.Used) {
+		return
 	}
 	text, err := m.loginsEnvelope().Wrap(next)
 	if err == nil {
@@ -66,9 +69,9 @@ func (m *member) writeLogins(was notedLogins) notedLogins {
 	}
 	if err != nil {
 		slog.Warn("can't note which login tokens are in use", "error", err)
-		return was
+		return
 	}
-	return next
+	l.written = next
 }
 
 // readLogins must be called before the member serves.

@@ -10,7 +10,7 @@
 
 **A wrong guess.** The exact uses were first sent in a new field. Members refuse a request that has one, so they go in the old field. A member of release 0fae1978 adds a minute to them, as it did before.
 
-**A regression.** A model tester showed that `down` and `up` then ended a token that had been used 17 s before, since a planned stop forgot the last 10 s as a crash does. A member that is told to stop now makes a last note, and passes its uses on. `TestAMemberThatIsToldToStopNotesItsLastUses` failed without that. The same tester noted two gaps that stay, and can only end a token early: a member that starts asks the others only once, and news that a member missed is dropped if it rejoins under a new ID.
+**A regression.** A model tester showed that `down` and `up` then ended a token that had been used 17 s before, since a planned stop forgot the last 10 s as a crash does. A member that is told to stop now makes a last note, and passes its uses on. `TestAMemberThatIsToldToStopNotesItsLastUses` failed without that. It did not mend the tester's case, since `down` kills a local fleet's members. So a token's first use in a minute is also noted at once, with a rest of 20 times the last note's time between two. `TestATokensFirstUseInAWhileIsNotedAtOnce` covers that. The same tester noted two gaps that stay, and can only end a token early: a member that starts asks the others only once, and news that a member missed is dropped if it rejoins under a new ID.
 
 **Cost.** While tokens are in use, a member makes one call to each other and one small synced write every 10 s, where it was once a minute. An outage counts as idle time. A use in the last 10 s before a crash may not count, nor any if no volume is left. A token's date is read by another member's clock, so it lasts longer or shorter by their difference.
 

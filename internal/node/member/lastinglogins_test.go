@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -164,4 +165,28 @@ func TestAMemberThatIsToldToStopNotesItsLastUses(t *testing.T) {
 	p.signal(syscall.SIGTERM)
 	<-p.exited
 	p.run().awaitUse(serialOf(login), used.Add(-time.Millisecond))
+}
+
+func TestATokensFirstUseInAWhileIsNotedAtOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	p := c.create(fleet.AsSource)
+	restart := func() {
+		cmd := p.command()
+		cmd.Env = append(cmd.Env, forgetful+"=86400") // so that no routine note is made
+		p.launch(cmd).state()
+		serve(time.Hour, p)
+	}
+	restart()
+	c.enableAuth(p.client())
+	login := p.login()
+	p.kill() // so that the next use is news
+	time.Sleep(time.Second)
+	restart()
+	kv := pb.NewKVClient(p.dial(c.tenant))
+	eventually(t, func() error { return errOf(kv.Range(login, &pb.RangeRequest{Key: key})) })
+	require.Eventually(t, func() bool {
+		text, _ := os.ReadFile(filepath.Join(p.Volume, loginsFile))
+		return strings.Contains(string(text), serialOf(login))
+	}, soon, askAgain)
 }

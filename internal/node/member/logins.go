@@ -51,6 +51,8 @@ type logins struct {
 	// writing guards written, which is the note on the volume.
 	writing sync.Mutex
 	written notedLogins
+	// news has a token when a use should not wait for the next routine note.
+	news chan struct{}
 
 	mu   sync.Mutex
 	used map[string]usage
@@ -102,6 +104,7 @@ func (m *member) use(serial string) bool {
 func (m *member) keepLive(serial string, passwords ...match) {
 	if m.logins.note(serial, true, time.Now()) {
 		m.announce(serial, passwords)
+		leaveToken(m.logins.news)
 	}
 }
 
@@ -115,6 +118,7 @@ func (l *logins) prune(now time.Time) {
 func (m *member) shareLogins(ctx context.Context) {
 	go m.fetchLogins(ctx)
 	go m.tellMissed(ctx)
+	go m.writeNews(ctx)
 	for shared := time.Now(); pace.Sleep(ctx, shareEvery()); {
 		now := time.Now()
 		m.logins.prune(now)

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"requorum/internal/durable"
+	"requorum/internal/node/pace"
 )
 
 // If all members restart together, only their volumes can say which tokens were in use. A note has uses that did
@@ -74,6 +76,23 @@ func (m *member) writeLogins() {
 	l.written = next
 }
 
+// restsPerNote bounds the share of its time that a member with many tokens spends on notes.
+const restsPerNote = 20
+
+// writeNews notes at once a token's first use for a while, since all members may be killed together.
+func (m *member) writeNews(ctx context.Context) {
+	for {
+		select {
+		case <-m.logins.news:
+		case <-ctx.Done():
+			return
+		}
+		began := time.Now()
+		m.writeLogins()
+		pace.Sleep(ctx, min(restsPerNote*time.Since(began), shareEvery()))
+	}
+}
+
 // readLogins must be called before the member serves.
 func (m *member) readLogins() {
 	var noted notedLogins
@@ -85,6 +104,6 @@ func (m *member) readLogins() {
 		slog.Warn("can't read which login tokens were in use", "error", err)
 	}
 	now := time.Now()
-	m.logins.began = now
+	m.logins.began, m.logins.news = now, make(chan struct{}, 1)
 	m.logins.inherit(noted.bequest(now), now)
 }

@@ -10,4 +10,4 @@
 
 **What remains.** In the tester's case the cluster took 10 writes in the half second before the seal, where it had taken 800. Voters that reach each other renew their own serving leases, so nothing can stop them before an operator reaches one. That holds with no pause too. The claim exits 3 and names the cluster.
 
-**Test.** `operator` `TestAPausedClusterThatIsBehindIsSealedOnceItsMembersAreHeard`.
+**Tests.** `operator` `TestAPausedClusterThatIsBehindIsSealedOnceItsMembersAreHeard`, and for what remains the expected failure `acceptance` `TestAClaimStopsAClusterWhoseAgentsItCannotReach`.

@@ -212,3 +212,32 @@ func TestAClaimShutsAClusterThoughTheLedgerIsDown(t *testing.T) {
 	}
 	known.Bug{Name: "a-claim-with-no-ledger-shuts-nothing", Symptom: "without its original's write"}.Always(t, result)
 }
+
+func TestAClaimStopsAClusterWhoseAgentsItCannotReach(t *testing.T) {
+	t.Parallel()
+	h := onSmallHosts(t, 11000)
+	h.create()
+	h.awaitArchived(h.put(h.members(), "early"))
+	h.putBackAfter(func() { h.awaitArchived(h.put(h.members(), "original")) })()
+	h.turnOn(h.machines...)
+	h.stop[h.operator] = h.serve(h.operator, "--installation", "copy", "--lease", "10m")
+	h.await(message.Healthy, 1)
+	etcd := h.members()
+	h.put(etcd, "copy")
+	h.run("pause", "shop", "--reason", "work on the network")
+	for _, dir := range h.machines {
+		h.stop[dir]()
+	}
+	h.eventually(func(t *assert.CollectT) {
+		out, _ := h.try("store", "claim")
+		require.Contains(t, out, "could not be sealed")
+	})
+
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	var result error
+	if got, err := etcd.Get(ctx, "original"); err == nil && got.Count == 0 {
+		result = errors.New("it answers without its original's write")
+	}
+	known.Bug{Name: "a-blocked-copy-serves-until-it-is-reached", Symptom: "without its original's write"}.Sometimes(t, result)
+}

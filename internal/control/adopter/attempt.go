@@ -331,6 +331,9 @@ func (t *attempt) listOld(ctx context.Context, r adoption.Record) (_ []adoption.
 		return nil, err
 	}
 	old := r.Split(listed)
+	if len(old.Real) == 0 { // the record must keep a peer URL
+		return nil, errOddReply
+	}
 	if err := t.sit(ctx, r, old); err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ type idle struct {
 func (i idle) MemberList(context.Context, *pb.MemberListRequest) (*pb.MemberListResponse, error) {
 	reply := new(pb.MemberListResponse)
 	for n, name := range i.names {
-		reply.Members = append(reply.Members, &pb.Member{ID: uint64(n + 1), Name: name, PeerURLs: []string{""}})
+		reply.Members = append(reply.Members, &pb.Member{ID: uint64(n + 1), Name: name, PeerURLs: []string{"http://127.0.0.1:1"}})
 	}
 	return reply, nil
 }

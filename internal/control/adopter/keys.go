@@ -108,7 +108,11 @@ func justAfter(page *pb.RangeResponse) []byte {
 func readPage(ctx context.Context, c *clientv3.Client, keys *pb.RangeRequest) (*pb.RangeResponse, error) {
 	ctx, cancel := context.WithTimeout(readingCopy(ctx), stallAfter)
 	defer cancel()
-	return pb.NewKVClient(c.ActiveConnection()).Range(ctx, keys, grpc.MaxCallRecvMsgSize(mostPageBytes))
+	page, err := pb.NewKVClient(c.ActiveConnection()).Range(ctx, keys, grpc.MaxCallRecvMsgSize(mostPageBytes))
+	if err == nil && (page.Header == nil || page.More && len(page.Kvs) == 0) {
+		return nil, errOddReply
+	}
+	return page, err
 }
 
 func (p *pager) next(ctx context.Context) ([]mismatch, error) {

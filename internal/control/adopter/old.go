@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"requorum/internal/core/adoption"
@@ -114,9 +115,15 @@ func (o *oldCluster) list(ctx context.Context, client *clientv3.Client, how ...c
 
 var errProxy = errors.New("it lists a member with no peer URL, as a proxy does")
 
-// checkListed passes only what a member can have said, in which each has a peer URL.
+var errOddReply = errors.New("a reply lacks what every stock etcd gives")
+
+// checkListed passes only what a member can have said, in which each has a peer URL. etcd's transport panics at one that it can't parse.
 func checkListed(listed []adoption.Member) ([]adoption.Member, error) {
-	if len(listed) == 0 || slices.ContainsFunc(listed, func(m adoption.Member) bool { return len(m.Peers) == 0 }) {
+	unreachable := func(m adoption.Member) bool {
+		_, err := types.NewURLs(m.Peers)
+		return err != nil
+	}
+	if len(listed) == 0 || slices.ContainsFunc(listed, unreachable) {
 		return nil, errProxy
 	}
 	return listed, nil
@@ -214,6 +221,9 @@ func (o *oldCluster) askEach(ctx context.Context, members []adoption.Member, wan
 // again asks on the connection that there is. The client's own call would dial and log in anew, which needs a quorum.
 func (m oldMember) again(ctx context.Context) (_ oldMember, err error) {
 	m.StatusResponse, err = pb.NewMaintenanceClient(m.client.ActiveConnection()).Status(ctx, &pb.StatusRequest{})
+	if err == nil && m.Header == nil {
+		m.StatusResponse, err = nil, errOddReply
+	}
 	return m, err
 }
 

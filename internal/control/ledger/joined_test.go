@@ -29,10 +29,16 @@ func (s *site) loseEveryDisk() {
 }
 
 // rebuildAt0 needs op0 to hear each other operator that runs.
-func (s *site) rebuildAt0(others int) Rebuilt {
+func (s *site) rebuildAt0(others int) (rebuilt Rebuilt) {
 	require.Eventually(s.t, func() bool { return len(s.stores[0].replica.answers.all()) == others }, patience, 10*time.Millisecond)
 	client := rpc.NewClient(s.credentials(pki.Admin, "ada"), pki.Operator)
-	rebuilt, err := rebuild.Call(s.t.Context(), client, s.stores[0].replica.peers["op0"], RebuildRequest{Reason: "every disk is lost", ConfirmedStopped: true})
+	var err error
+	for range 5 { // a starved handshake with the store can time out, and the rebuild is then refused before it begins
+		rebuilt, err = rebuild.Call(s.t.Context(), client, s.stores[0].replica.peers["op0"], RebuildRequest{Reason: "every disk is lost", ConfirmedStopped: true})
+		if fleet.ReasonOf(err) != fleet.OutOfReach {
+			break
+		}
+	}
 	require.NoError(s.t, err)
 	return rebuilt
 }

@@ -110,16 +110,18 @@ func TestWritesLeaveTheMemoryOfAMemberThatSendsACopy(t *testing.T) {
 	p.sendSlowCopies()
 	const writes, valueBytes = 128, 512 << 10
 	client, put := p.client(), clientv3.OpPut("k", strings.Repeat("v", valueBytes))
-	for range writes {
-		// The condition is false, so that only the log has the value.
-		eventually(t, func() error {
-			return errOf(client.Txn(p.c.context()).If(clientv3.Compare(clientv3.Version("k"), "<", 0)).Then(put).Commit())
-		})
-	}
 	heap := p.meter("go_memstats_heap_alloc_bytes") // each reading makes garbage, so a collection comes
 	var result error
-	if pace.Poll(p.c.contextFor(8*time.Second), func() (bool, error) { return heap() < writes*valueBytes, nil }) != nil {
-		result = fmt.Errorf("its heap stays larger than the %d MiB that were written", writes*valueBytes>>20)
+	for round := 0; round < 3 && result == nil; round++ { // starved writes can outlast a copy, whose end frees them
+		for range writes {
+			// The condition is false, so that only the log has the value.
+			eventually(t, func() error {
+				return errOf(client.Txn(p.c.context()).If(clientv3.Compare(clientv3.Version("k"), "<", 0)).Then(put).Commit())
+			})
+		}
+		if pace.Poll(p.c.contextFor(8*time.Second), func() (bool, error) { return heap() < writes*valueBytes, nil }) != nil {
+			result = fmt.Errorf("its heap stays larger than the %d MiB that were written", writes*valueBytes>>20)
+		}
 	}
 	known.Bug{Name: "a-copys-source-keeps-its-writes-in-memory", Symptom: "heap stays larger"}.Always(t, result)
 }

@@ -199,7 +199,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [A check of offers, backlogs and streamed copies](decisions/a-check-of-offers-and-backlogs.md). The same again, with a review of the tests that were changed.
 - [A review of changed tests](decisions/a-review-of-changed-tests.md). Which tests became looser as bugs were fixed.
 - [A second review of changed tests](decisions/a-second-review-of-changed-tests.md). The same, for later fixes.
-- [A third](decisions/a-third-review-of-changed-tests.md), [a fourth](decisions/a-fourth-review-of-changed-tests.md) and [a fifth](decisions/a-fifth-review-of-changed-tests.md). The same again.
+- [A third](decisions/a-third-review-of-changed-tests.md), [a fourth](decisions/a-fourth-review-of-changed-tests.md), [a fifth](decisions/a-fifth-review-of-changed-tests.md) and [a sixth](decisions/a-sixth-review-of-changed-tests.md). The same again.
 - [Independent scripts whose set-up no longer holds](decisions/scripts-whose-set-up-no-longer-holds.md). Which, why, and what tests each case now.
 - [Faults in the control plane](decisions/control-plane-faults.md). Faults in real operators.
 - [Bad volumes, pauses and overrides on real processes](decisions/disk-and-pause-faults.md). Faults in real volumes.

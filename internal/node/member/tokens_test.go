@@ -299,3 +299,23 @@ func TestAMemberThatIsBehindAnAnsweredChangeOfRolesRefusesNoWriteForIt(t *testin
 		require.Contains(t, []codes.Code{codes.OK, codes.Unavailable}, status.Code(<-put))
 	}
 }
+
+func TestALiveTokenIsTakenAfterEveryMemberRestarts(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	members := c.form(2)
+	serve(time.Hour, members...)
+	c.enableAuth(members[0].client())
+	live := members[0].login()
+	for _, p := range members {
+		p.kill()
+	}
+	serve(time.Hour, members[0].run(), members[1].run())
+	var err error
+	kv := pb.NewKVClient(members[1].dial(c.tenant))
+	require.Eventually(t, func() bool {
+		_, err = kv.Range(live, &pb.RangeRequest{Key: key})
+		return status.Code(err) != codes.Unavailable
+	}, soon, askAgain)
+	require.NoError(t, err)
+}

@@ -86,6 +86,7 @@ func (a *Adopter) awaitFed(ctx context.Context, r adoption.Record) (err error) {
 	old := newOldCluster(r.Source, r.OldID)
 	defer old.close()
 	var goal adoption.Reach
+	var doubted bool
 	for again := true; again; again = pace.Sleep(ctx, retryAfter) {
 		state, failure := a.stateOf(ctx, r)
 		if failure == nil && state.Copy == nil {
@@ -93,15 +94,18 @@ func (a *Adopter) awaitFed(ctx context.Context, r adoption.Record) (err error) {
 		} else if failure == nil && goal.Index == 0 {
 			goal, failure = old.goesOnFrom(ctx, state)
 		}
-		switch {
-		case errors.As(failure, new(fatal)):
+		if failure == nil && reachOf(state).Index >= goal.Index && !reachOf(state).Covers(goal) {
+			failure = differs(state, goal)
+		}
+		switch ends := errors.As(failure, new(fatal)); {
+		case ends && doubted:
 			return failure
+		case ends: // the copy notes an entry before it applies it, and has applied it by its next answer
+			doubted, err = true, errors.New(failure.Error())
 		case failure != nil:
 			err = failure
 		case reachOf(state).Covers(goal):
 			return nil
-		case reachOf(state).Index >= goal.Index:
-			return differs(state, goal)
 		default:
 			err = errors.New("it has yet to catch up")
 		}

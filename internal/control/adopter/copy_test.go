@@ -36,6 +36,8 @@ type shop struct {
 	word *atomic.Pointer[api.CopyWord]
 	// members is for more of their calls.
 	members *http.ServeMux
+	// states are taken up one at a time, at each call that feeds or asks the copy.
+	states chan api.CopyState
 }
 
 func listen(t *testing.T) net.Listener {
@@ -48,9 +50,13 @@ func listen(t *testing.T) net.Listener {
 func startShop(t *testing.T, r adoption.Record, state api.CopyState) shop {
 	bed, l, mux := admintest.Start(t), listen(t), http.NewServeMux()
 	var mu sync.Mutex
+	states := make(chan api.CopyState, 3)
 	api.FeedCopy.Handle(mux, func(_ context.Context, req api.FeedCopyRequest) (api.CopyState, error) {
 		mu.Lock()
 		defer mu.Unlock()
+		if len(states) > 0 {
+			state = <-states
+		}
 		for _, data := range req.Requests {
 			mark, _ := etcddb.MarkOf(requestIn(data))
 			if state.Copy = (&adoption.Copy{Link: mark.Link}); mark.Opens {
@@ -72,7 +78,7 @@ func startShop(t *testing.T, r adoption.Record, state api.CopyState) shop {
 	look.Record.Spec.Seed = new(fleet.Backup)
 	bed.Add(look)
 	deps := admin.Deps{Store: bed.Store, Authority: bed.Authority, Backups: bed.Backups, Members: rpc.NewClient(bed.Credentials(pki.Operator, "op0"), pki.Member)}
-	s := shop{&Adopter{Server: &admin.Server{Deps: deps}}, bed, word, mux}
+	s := shop{&Adopter{Server: &admin.Server{Deps: deps}}, bed, word, mux, states}
 	s.Mount(bed.Mux)
 	if r.Stage != "" {
 		r.UID, r.Spec = look.Record.UID, look.Record.Spec

@@ -115,6 +115,8 @@ func (o *oldCluster) list(ctx context.Context, client *clientv3.Client, how ...c
 
 var errProxy = errors.New("it lists a member with no peer URL, as a proxy does")
 
+var errAnotherMember = errors.New("another old member has answered at the same URL")
+
 var errOddReply = errors.New("a reply lacks what every stock etcd gives")
 
 // checkListed passes only what a member can have said, in which each has a peer URL. etcd's transport panics at one that it can't parse.
@@ -220,9 +222,12 @@ func (o *oldCluster) askEach(ctx context.Context, members []adoption.Member, wan
 
 // again asks on the connection that there is. The client's own call would dial and log in anew, which needs a quorum.
 func (m oldMember) again(ctx context.Context) (_ oldMember, err error) {
+	was := m.GetHeader()
 	m.StatusResponse, err = pb.NewMaintenanceClient(m.client.ActiveConnection()).Status(ctx, &pb.StatusRequest{})
 	if err == nil && m.Header == nil {
 		m.StatusResponse, err = nil, errOddReply
+	} else if err == nil && was != nil && was.MemberId != m.Header.MemberId { // a balancer's URL
+		m.StatusResponse, err = nil, errAnotherMember
 	}
 	return m, err
 }
@@ -235,8 +240,10 @@ func (m oldMember) barrier(ctx context.Context) (oldMember, error) {
 	defer cancel()
 	// etcd answers a request before it counts it as applied, so it takes a second to be sure of the first.
 	for range 2 {
-		if _, err := m.client.AlarmList(ctx); err != nil {
+		if reply, err := m.client.AlarmList(ctx); err != nil {
 			return m, err
+		} else if by := reply.Header.GetMemberId(); by != 0 && by != m.GetHeader().GetMemberId() {
+			return m, errAnotherMember
 		}
 	}
 	return m.again(ctx)

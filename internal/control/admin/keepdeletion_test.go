@@ -44,3 +44,24 @@ func TestADeletionThatIsRepeatedAfterARebuildOwesItsLastWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestALateUploadOfAnEarlierSpecUndoesNoDeletion(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
+	record, err := bed.Store.Get(t.Context(), "billing")
+	require.NoError(t, err)
+	earlier := bed.Store.CopyOf(record)
+	require.NoError(t, bed.Backups.PutRecordCopy(t.Context(), earlier))
+	give(t, bed, api.Delete, api.DeleteRequest{Cluster: "billing", UID: record.UID})
+	require.NoError(t, bed.Backups.PutSpec(t.Context(), earlier))
+	holdings, err := bed.Backups.Holdings(t.Context(), "billing")
+	require.NoError(t, err)
+	require.True(t, holdings[0].Deleting, "a rebuild would not know")
+
+	notes, err := bed.Backups.DeletionNotes(t.Context(), holdings[0].Cluster)
+	require.NoError(t, err)
+	require.NoError(t, bed.Backups.WithdrawDeletion(t.Context(), earlier, notes))
+	holdings, err = bed.Backups.Holdings(t.Context(), "billing")
+	require.NoError(t, err)
+	require.False(t, holdings[0].Deleting, "an override has kept it")
+}

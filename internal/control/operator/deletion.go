@@ -38,15 +38,16 @@ func (o *Operator) keepDeletion(ctx context.Context, r ledger.Record) error {
 	return nil
 }
 
-// withdrawDeletion removes the store's note that a cluster is gone, if this ledger keeps it. The note is then a former
+// withdrawDeletion removes the store's notes of a cluster's deletion, if this ledger keeps it. Each is then a former
 // site's or a lost ledger's, and would keep the cluster from being restored.
 func (o *Operator) withdrawDeletion(ctx context.Context, c fleet.Cluster) error {
-	if noted, err := o.backups.HasDeletion(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}); !noted || err != nil {
+	notes, err := o.backups.DeletionNotes(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
+	if notes == (backup.DeletionNotes{}) || err != nil {
 		return err
 	}
 	r, err := o.store.Get(ctx, c.Spec.Name) // after the note, so that it can't be this ledger's own
 	if err != nil || r.UID != c.UID || r.Deleting || r.Unproved != nil {
 		return err
 	}
-	return o.backups.WithdrawDeletion(ctx, o.store.CopyOf(r))
+	return o.backups.WithdrawDeletion(ctx, o.store.CopyOf(r), notes)
 }

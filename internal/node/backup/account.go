@@ -37,8 +37,13 @@ func (s *Store) PutBeginning(ctx context.Context, c fleet.RecordCopy) error {
 	return s.putCopy(ctx, c, fmt.Sprintf("%s%d", beganInfix, c.Record.Opened))
 }
 
-// PutSpec keeps a cluster's present spec.
+// PutSpec keeps a cluster's present spec, and any order to delete it.
 func (s *Store) PutSpec(ctx context.Context, c fleet.RecordCopy) error {
+	if r := c.Record; r.Deleting && !r.Inherited {
+		if err := s.writeIfMarked(ctx, Cluster{r.Spec.Name, r.UID}.keyWith(orderSuffix), []byte("Its deletion was ordered.\n")); err != nil {
+			return err
+		}
+	}
 	return s.putCopy(ctx, c, specSuffix)
 }
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"os"
 
 	"requorum/internal/core/fleet"
 )
@@ -23,7 +24,19 @@ func (s *Store) NoteRevokedAdmins(ctx context.Context, id fleet.ID, tags []strin
 }
 
 // HasRevokedAdmin needs no mark, since an empty store is claimed only after the ledger is rebuilt.
+// But a directory must be there, and not be known for a missing mount.
 func (s *Store) HasRevokedAdmin(ctx context.Context, id fleet.ID, tag string) (bool, error) {
+	if s.dir != "" {
+		_, err := watched(ctx, s, func(context.Context, *progress) (bool, error) {
+			if _, err := os.Stat(s.dir); err != nil {
+				return false, err
+			}
+			return s.dirShowsMark()
+		})
+		if err != nil {
+			return false, err
+		}
+	}
 	noted, err := s.objects(ctx, revokedAdminsPrefix(id))
 	return noted[revokedAdminsPrefix(id)+tag] != nil, err
 }

@@ -39,6 +39,20 @@ func TestADeletionThatOnlyTheLedgerKnowsFreesTheName(t *testing.T) {
 	require.NotContains(t, o.run(0, apply...), "BLOCKED")
 }
 
+// The ledger has no note of the deletion, as after a rebuild.
+func TestADeclinedClusterStaysDeclinedWithoutTheLedger(t *testing.T) {
+	o, c := onCall{admintest.Start(t), t}, backup.Cluster{Name: "shop", UID: "u"}
+	require.NoError(t, o.Backups.PutSegment(t.Context(), c, &backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now()}, backup.Contents{}))
+	apply := []string{"apply", "--dry-run", "-f", o.file("clusters: [{name: shop}]")}
+	last := o.Store.CopyOf(ledger.Record{Cluster: fleet.Inherit(c.UID, fleet.Spec{Name: c.Name, Members: 3}, 5, fleet.LeaseBound{})})
+	last.Fleet, last.Record.Deleting = "another", true
+	require.NoError(t, o.Backups.PutDeletion(t.Context(), last))
+	require.Contains(t, o.run(0, apply...), "BLOCKED", "another fleet has declined it")
+	last.Fleet = o.Authority.Fleet()
+	require.NoError(t, o.Backups.PutDeletion(t.Context(), last))
+	require.NotContains(t, o.run(0, apply...), "BLOCKED")
+}
+
 func TestAnAgentOfTheLastReleaseRestoresTheLatestOrNothing(t *testing.T) {
 	o, end, agents := onCall{admintest.Start(t), t}, fleet.Position{Term: 2, Index: 9}, http.NewServeMux()
 	require.NoError(t, o.Backups.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: "u"}, &backup.Segment{Last: end, Revision: 1, At: time.Now()}, backup.Contents{}))

@@ -92,18 +92,26 @@ func (s *Server) estateOf(ctx context.Context, name fleet.ClusterName) (e estate
 	for _, left := range e.all {
 		if !left.Survives() {
 			continue
-		} else if declined, err := s.Store.WasDeleted(ctx, name, left.UID); err != nil {
+		} else if declined, err := s.hasDeclined(ctx, name, left.UID); err != nil {
 			return e, err
 		} else if !declined {
 			e.open = append(e.open, left)
 		}
 	}
 	if len(e.open) > 1 {
-		if declined, err := s.Store.WasDeleted(ctx, name, e.uid()); declined || err != nil {
+		if declined, err := s.hasDeclined(ctx, name, e.uid()); declined || err != nil {
 			return estate{all: e.all}, err
 		}
 	}
 	return e, nil
+}
+
+// hasDeclined asks the store too, since a rebuilt ledger has forgotten.
+func (s *Server) hasDeclined(ctx context.Context, name fleet.ClusterName, uid fleet.ClusterUID) (bool, error) {
+	if deleted, err := s.Store.WasDeleted(ctx, name, uid); deleted || err != nil {
+		return deleted, err
+	}
+	return s.Backups.HasDeclined(ctx, s.Authority.Fleet(), backup.Cluster{Name: name, UID: uid})
 }
 
 // contested reports whether only a person can say which to take over.

@@ -29,7 +29,7 @@ func (o *Operator) keepDeletion(ctx context.Context, r ledger.Record) error {
 	brief, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	unstored := o.backups.PutDeletion(brief, o.store.CopyOf(r))
-	if unstored == nil {
+	if unstored == nil || r.Inherited { // a rebuild would take the machines' word for the end of another fleet's cluster
 		return nil
 	}
 	if err := o.store.TellMachinesOfDeletion(ctx, r.Cluster); err != nil {

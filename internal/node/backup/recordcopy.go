@@ -39,7 +39,9 @@ func (s *Store) PutDeletion(ctx context.Context, c fleet.RecordCopy) error {
 }
 
 func (s *Store) putCopy(ctx context.Context, c fleet.RecordCopy, suffix string) error {
-	if c.Record.Inherited { // that UID's objects are another fleet's
+	if r := c.Record; r.Inherited && r.Deleting {
+		return s.noteDeclined(ctx, c.Fleet, Cluster{r.Spec.Name, r.UID})
+	} else if r.Inherited { // that UID's objects are another fleet's
 		return nil
 	}
 	text, err := c.Encode()

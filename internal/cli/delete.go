@@ -104,7 +104,7 @@ func deleteCommand(g *globals) *cobra.Command {
 				}
 				d.LastBackup = &taken
 			}
-			order := api.DeleteRequest{Cluster: name, UID: record.UID, ConfirmedStopped: stopped, NoLastWrites: noBackup && (record.OwesLastWrites() || record.MayHaveOwedLastWrites())}
+			order := api.DeleteRequest{Cluster: name, UID: record.UID, ConfirmedStopped: stopped, NoLastWrites: noBackup}
 			d.storesLastWrites = d.LastBackup != nil || !noBackup && record.MayHaveOwedLastWrites()
 			if err := client.Delete(ctx, order, d.LastBackup != nil, func() error { return nil }); err != nil {
 				return g.try(err, "explain %s", name)

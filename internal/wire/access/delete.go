@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"golang.org/x/sync/errgroup"
+
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -24,4 +26,21 @@ func (c *Client) Delete(ctx context.Context, req api.DeleteRequest, backedUp boo
 		return api.TooOldToDelete("an operator", req.Cluster)
 	}
 	return err
+}
+
+// CheckDeletes refuses as Delete would for an operator of release ddde32ba, which takes a last backup without a word.
+// One that is silent is passed over.
+func (c *Client) CheckDeletes(ctx context.Context, name fleet.ClusterName) error {
+	ctx, cancel := context.WithTimeout(ctx, hedgeReadAfter)
+	defer cancel()
+	var asking errgroup.Group
+	for _, operator := range c.operators {
+		asking.Go(func() error {
+			if lacks, _ := api.DeleteBackedUp.IsMissing(ctx, c.http, operator); lacks {
+				return api.TooOldToDelete("an operator", name)
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
 )
 
 // keepDeletion returns once a deletion that is on record would outlive the ledger (rule 16). The backup store keeps it,
@@ -25,6 +26,28 @@ func (s *Server) keepDeletion(ctx context.Context, name fleet.ClusterName, uid f
 	if err := tellStore(flushTimeout); err != nil {
 		return fleet.Refuse(fleet.OutOfReach, "%s is being deleted, but neither two machines nor the backup store have saved that, so a rebuild of the ledger could forget it: "+
 			"run this again when they are back (%v)", name, err)
+	}
+	return nil
+}
+
+// checkLastWrites refuses a deletion that has no last backup, if it could destroy committed writes that the store lacks.
+func (s *Server) checkLastWrites(ctx context.Context, req api.DeleteRequest) error {
+	r, err := s.Store.Get(ctx, req.Cluster)
+	switch {
+	case fleet.ReasonOf(err) == fleet.NotFound:
+		return nil
+	case err != nil || r.UID != req.UID:
+		return err
+	case r.MayHaveOwedLastWrites():
+		return s.checkOperators(ctx, req.Cluster)
+	case s.ArchiveGuaranteed == nil:
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	if err := s.ArchiveGuaranteed(ctx, r.Cluster); err != nil {
+		return fleet.Refuse(fleet.OutOfReach, "%s was not deleted, since the backup store may lack its last writes: "+
+			"run this again when they can be stored, or add --no-backup (%v)", req.Cluster, err)
 	}
 	return nil
 }

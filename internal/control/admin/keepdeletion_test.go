@@ -1,6 +1,8 @@
 package admin_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +10,7 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
 )
 
 // No operator's round runs here, so only the call itself can tell the store.
@@ -64,4 +67,16 @@ func TestALateUploadOfAnEarlierSpecUndoesNoDeletion(t *testing.T) {
 	holdings, err = bed.Backups.Holdings(t.Context(), "billing")
 	require.NoError(t, err)
 	require.False(t, holdings[0].Deleting, "an override has kept it")
+}
+
+func TestABlockedClusterIsNotDeletedAheadOfItsStore(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.Server.ArchiveGuaranteed = func(context.Context, fleet.Cluster) error { return errors.New("the store is down") }
+	bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
+	order := api.DeleteRequest{Cluster: "billing", UID: bed.Record("billing").UID}
+	require.Equal(t, fleet.OutOfReach, reasonOf(call(t, bed, pki.Admin, api.Delete, order)))
+	require.False(t, bed.Record("billing").Deleting)
+	order.NoLastWrites = true
+	give(t, bed, api.Delete, order)
+	require.True(t, bed.Record("billing").Deleting)
 }

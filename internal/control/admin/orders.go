@@ -127,8 +127,8 @@ func (s *Server) orderDeletion(ctx context.Context, req api.DeleteRequest, backe
 	if req.ConfirmedStopped && rpc.Caller(ctx).Role == pki.Provisioner {
 		return rpc.None{}, fleet.Refuse(fleet.Denied, "only an admin may confirm that members are stopped")
 	}
-	if r, _ := s.Store.Cached(req.Cluster); !backedUp && !req.NoLastWrites && r.MayHaveOwedLastWrites() {
-		if err := s.checkOperators(ctx, req.Cluster); err != nil {
+	if !backedUp && !req.NoLastWrites {
+		if err := s.checkLastWrites(ctx, req); err != nil {
 			return rpc.None{}, err
 		}
 	}

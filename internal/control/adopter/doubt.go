@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
 
@@ -43,7 +44,7 @@ func (a *Adopter) recall(ctx context.Context, c fleet.Cluster, source adoption.S
 	members := r.Split(listed)
 	if len(members.Seats) == 0 {
 		reason := fleet.Invalid
-		if was := a.cached(c.Spec.Name); was.UID == c.UID && was.Stage.Decided() {
+		if was := a.cached(c.Spec.Name); was.UID == c.UID && was.Stage.Decided() || a.mayBeRestoredAdoptee(ctx, c, source, id) {
 			reason = fleet.NotFound // it may be this very adoption, whose address a rebuild has lost
 		}
 		return none, fleet.Refuse(reason, "%s exists, and a cluster can be adopted only under a new name", c.Spec.Name)
@@ -72,6 +73,15 @@ func (a *Adopter) recall(ctx context.Context, c fleet.Cluster, source adoption.S
 		}
 		return nil
 	})
+}
+
+// mayBeRestoredAdoptee reports whether c was adopted, perhaps by a lost fleet, and takes its own writes while no etcd at the source does.
+func (a *Adopter) mayBeRestoredAdoptee(ctx context.Context, c fleet.Cluster, source adoption.Source, id uint64) bool {
+	if c.Spec.Labels[api.SourceLabel] == "" {
+		return false
+	}
+	word, answered := a.wordOf(ctx, c)
+	return answered && !word.Follows && !mayTakeWrites(ctx, source, id)
 }
 
 // viewDismissed lists the members of an old cluster that has started with no quorum, and fills r in with what the copy kept of it.

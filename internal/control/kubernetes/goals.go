@@ -126,6 +126,14 @@ func (c *Controller) startAdoption(ctx context.Context, cluster *EtcdCluster, wa
 		} else if inherited {
 			return api.Adoption{Stage: inheritedStage}, nil
 		}
+		record, err := c.record(ctx, spec.Name)
+		if err != nil {
+			return none, err
+		}
+		// A lost fleet's adoption is on no record. A copy has a seed, and the restore of an inherited cluster has none.
+		if adopted = mayBeRestored(record) && record.Spec.Seed == nil && !record.Deleting && sameSource(record.Spec, spec); adopted {
+			was = api.Adoption{UID: record.UID, Stage: adoption.Adopted}
+		}
 	case was.Stage.Undecided() && cluster.ownUID() == "" && cluster.Namespace != c.Namespace:
 		if record, err := c.record(ctx, spec.Name); record.UID != was.UID { // only that says which namespace began it
 			return none, cmp.Or[error](err, fleet.Refuse(fleet.Busy, "an adoption of this name is under way, and its copy has yet to be made"))
@@ -145,7 +153,7 @@ func (c *Controller) startAdoption(ctx context.Context, cluster *EtcdCluster, wa
 	}
 	if err == nil {
 		_, err = access.ChangeIf(ctx, c.fleet, api.StartAdoption, api.AdoptRequest{Spec: spec, Source: source}, func() error { return c.checkUnchanged(ctx, cluster) })
-		if adopted && fleet.ReasonOf(err) == fleet.NotFound { // no etcd takes writes there, but a rebuild has made the operators forget the address
+		if adopted && fleet.ReasonOf(err) == fleet.NotFound { // no etcd takes writes there, but the operators have lost the address with a ledger
 			return was, nil
 		}
 	}

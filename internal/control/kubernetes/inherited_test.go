@@ -113,3 +113,32 @@ func TestAnAdoptedClusterThatIsDeletedBeforeItsObjectSawItIsNotMadeAgainEmpty(t 
 	a.steps(2)
 	a.requireNoCluster()
 }
+
+func TestARestoredAdopteesObjectIsMadeAgain(t *testing.T) {
+	retired, unfenced := fleet.Refuse(fleet.NotFound, "shop exists"), fleet.Refuse(fleet.Invalid, "shop exists")
+	for name, c := range map[string]struct {
+		change  func(*fleet.Cluster)
+		refusal *fleet.Refusal
+		taken   bool
+	}{
+		"restored":                   {func(*fleet.Cluster) {}, retired, true},
+		"an etcd takes writes there": {func(*fleet.Cluster) {}, unfenced, false},
+		"from another address":       {func(c *fleet.Cluster) { c.Spec.Labels = fleet.Labels{api.SourceLabel: "other"} }, retired, false},
+		"made empty from an export":  {func(c *fleet.Cluster) { c.Generation = 1 }, retired, false},
+		"made from a copy's backup":  {func(c *fleet.Cluster) { c.Spec.Seed = new(fleet.Backup) }, retired, false},
+		"being deleted":              {func(c *fleet.Cluster) { c.Deleting = true }, retired, false},
+	} {
+		a := startHeir(t, following())
+		restored := admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
+		restored.Summary.UID, restored.Record.Generation, restored.Record.Spec.Labels = restored.Record.UID, 2, a.bed.Record("shop").Spec.Labels
+		c.change(&restored.Record)
+		a.delete()
+		a.forget()
+		a.bed.Add(restored)
+		a.refusal.Store(c.refusal)
+		a.add(resourceOf("shop", following()))
+		a.work()
+		require.Equal(t, c.taken, a.object().Status.UID == string(restored.Record.UID), name)
+		require.Equal(t, c.taken, !isGone[corev1.Secret](a.server, "shop"), name)
+	}
+}

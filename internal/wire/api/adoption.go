@@ -35,6 +35,9 @@ var (
 // ReadCopyHeader, on a client's read, asks for the copy's own answer, and not the old cluster's.
 const ReadCopyHeader = "requorum-read-copy"
 
+// SourceLabel has a digest of the address that a Kubernetes object adopted a cluster from. Labels outlast the adoption's record.
+const SourceLabel = "requorum.dev/adopted-from"
+
 // AdoptRequest names a new cluster, and the old one that it is to take over from.
 type AdoptRequest struct {
 	Spec   fleet.Spec      `json:"spec"`

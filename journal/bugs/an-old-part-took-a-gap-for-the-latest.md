@@ -10,6 +10,6 @@
 
 **Cost.** A command of fa634de9 or 0fae1978 still refuses at a gap, but no longer prints the command that does without it. Each listing by an earlier command has the archive brought up to date.
 
-**What remains.** The old command at an old operator is that release as it was. At any operator, it asks for the last listed revision, which lacks the last writes if they could not be archived just then.
+**What remains.** The old command at an old operator is that release as it was, and `TestTheLatestOfDdde32baDoesNotStopShortAtItsOwnOperator` is its expected failure. At any operator, it asks for the last listed revision, which lacks the last writes if they could not be archived just then.
 
 **Tests.** `acceptance` `TestTheLatestIsNotRestoredPastAGapUnsaidWhileOnePartIsNew`, and `admin` `TestAnEarlierCommandsListingHasTheLastSecondsArchivedFirst`.

@@ -24,6 +24,10 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
+	"requorum/internal/wire/access"
 )
 
 // That release of 3.5 allows a transaction that later ones deny.
@@ -143,6 +147,36 @@ func TestAdoptionRefusesWhatWouldBeLost(t *testing.T) {
 	u.requireExit(3, `the key "blind" differs`, "adopt", "cutover", "shop")
 	u.run("adopt", "abort", "shop")
 	old.requireAsItWas()
+}
+
+// etcd 3.5 lets a user who may only write ask for the previous value, and the copy's etcd denies that as it applies it.
+func TestACopysArchiveHasAWriteThatTheCopyAppliedDifferently(t *testing.T) {
+	t.Parallel()
+	program := earlier(t, "etcd", etcd35)
+	u := up(t, emptyFleet)
+	old := u.startOld(program, 1, true)
+	_, err := old.root.RoleGrantPermission(t.Context(), "app", "blind", "", clientv3.PermissionType(clientv3.PermWrite))
+	require.NoError(t, err)
+	blind := u.dial(old.urls, old.tls, "app")
+	u.run(u.adoptStart(old)...)
+	u.eventually(func(t *assert.CollectT) { u.mustRun(t, "backup", "shop") })
+	written, err := blind.Txn(t.Context()).Then(clientv3.OpPut("blind", "", clientv3.WithPrevKV())).Commit()
+	require.NoError(t, err)
+	u.eventually(func(t *assert.CollectT) { require.NoError(t, old.write()) }) // which takes that revision in the copy
+	u.awaitArchived(written.Header.Revision)
+
+	u.eventually(func(t *assert.CollectT) {
+		restored, _ := u.try("restore", "shop", "--to-revision", fmt.Sprint(written.Header.Revision), "--as", "again", "--wait", "0")
+		out, err := u.try("explain", "again")
+		require.NoError(t, err, restored+out)
+	})
+	u.eventually(func(t *assert.CollectT) {
+		require.Equal(t, message.Healthy, report[access.Explanation](t, u, "explain", "again").Summary.State)
+	})
+	tenant := report[access.Tenant](t, u, "env", "again", "--user", "root")
+	config, err := tenant.TLS()
+	require.NoError(t, err)
+	known.Bug{Name: "routine-backups-of-a-copy-that-differed", Symptom: "lacks the write"}.Always(t, u.lacks(u.dial(tenant.Endpoints, config, ""), "blind"))
 }
 
 // Kubernetes runs on stock etcd. Its API server is restarted at the new address, and then never again.

@@ -45,10 +45,9 @@ func (h smallHosts) runOperatorOf(binary string, flags ...string) {
 	h.eventually(func(t *assert.CollectT) { h.mustRun(t, "list") })
 }
 
-func TestTheLatestIsNotRestoredPastAGapUnsaidWhileOnePartIsNew(t *testing.T) {
-	t.Parallel()
-	old := ddde32ba(t)
-	h := onSmallHosts(t, 11000)
+// deletedWithAGap returns a fleet whose deleted shop lacks some segments before the key "last", and the command that restores it as "copy".
+func deletedWithAGap(t *testing.T) (h smallHosts, latest []string) {
+	h = onSmallHosts(t, 11000)
 	h.create()
 	etcd := h.members()
 	h.run("backup", "shop")
@@ -62,11 +61,33 @@ func TestTheLatestIsNotRestoredPastAGapUnsaidWhileOnePartIsNew(t *testing.T) {
 	for _, path := range gone {
 		require.NoError(t, os.RemoveAll(path))
 	}
-	latest := []string{"restore", "shop", "--uid", uid, "--latest", "--as", "copy", "--wait", "0"}
+	return h, []string{"restore", "shop", "--uid", uid, "--latest", "--as", "copy", "--wait", "0"}
+}
+
+func TestTheLatestIsNotRestoredPastAGapUnsaidWhileOnePartIsNew(t *testing.T) {
+	t.Parallel()
+	old := ddde32ba(t)
+	h, latest := deletedWithAGap(t)
 	h.requireExit(3, "To do without that", latest...)
 	h.with(old).requireExit(3, "its archive has a gap", latest...)
 	h.runOperatorOf(old)
 	h.requireExit(3, "finish the upgrade", latest...)
+}
+
+func TestTheLatestOfDdde32baDoesNotStopShortAtItsOwnOperator(t *testing.T) {
+	t.Parallel()
+	old := ddde32ba(t)
+	h, latest := deletedWithAGap(t)
+	h.runOperatorOf(old)
+	h.eventually(func(t *assert.CollectT) { // the operator may have yet to hear its machines
+		restored, _ := h.with(old).try(latest...)
+		out, err := h.try("explain", "copy")
+		require.NoError(t, err, restored+out)
+	})
+	h.eventually(func(t *assert.CollectT) {
+		require.Equal(t, message.Healthy, report[access.Explanation](t, h.user, "explain", "copy").Summary.State)
+	})
+	known.Bug{Name: "an-old-part-took-a-gap-for-the-latest", Symptom: "lacks the write"}.Always(t, h.lacks(h.membersOf("copy"), "last"))
 }
 
 func TestAnOperatorOfDdde32baIsGivenNoDeletion(t *testing.T) {

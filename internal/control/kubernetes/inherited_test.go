@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/known"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 )
@@ -112,6 +114,20 @@ func TestAnAdoptedClusterThatIsDeletedBeforeItsObjectSawItIsNotMadeAgainEmpty(t 
 	a.forget()
 	a.steps(2)
 	a.requireNoCluster()
+}
+
+func TestANamesakeThatHasRecoveredDoesNotPassForTheRestore(t *testing.T) {
+	a := startHeir(t, map[string]any{})
+	a.forget()
+	namesake := admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
+	namesake.Record.UID, namesake.Summary.UID, namesake.Record.Generation = "namesake", "namesake", 2
+	a.bed.Add(namesake)
+	a.work()
+	var result error
+	if a.object().Status.UID == "namesake" {
+		result = errors.New("the object has taken the namesake over")
+	}
+	known.Bug{Name: "a-recovered-namesake-passes-for-a-restore", Symptom: "taken the namesake over"}.Always(t, result)
 }
 
 func TestARestoredAdopteesObjectIsMadeAgain(t *testing.T) {

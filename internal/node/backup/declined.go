@@ -9,7 +9,7 @@ import (
 // A fleet declines a lost fleet's cluster by deleting the record that stands for it. The note lies among the
 // fleet's own objects, since that cluster's are left alone.
 func declinedKey(by fleet.ID, c Cluster) string {
-	return operatorsPrefix(by) + "declined/" + c.keyWith(".txt")
+	return operatorsPrefix(by) + "declined/" + string(c.Name) + "." + string(c.UID)
 }
 
 func (s *Store) noteDeclined(ctx context.Context, by fleet.ID, c Cluster) error {

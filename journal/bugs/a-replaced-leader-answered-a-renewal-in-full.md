@@ -12,4 +12,6 @@
 
 **Cost.** While every round takes over 1.5 s, replies name less than the lease's TTL, and take half a second longer. A lease that is shorter than its rounds is then refused.
 
+A model tester of this fix put a follower behind a link with 0.75 to 0.95 s of delay, and renewed eight leases of 5 s there. In three runs 21 of 24 ran out, against 10 of 24 before. The wait for another round probably causes that, since such a link can't finish one in time. To skip the wait while rounds are known to be slow was not tried.
+
 **Test.** `TestALeaderWhoseRoundsAreLateNamesNoTimeThatASuccessorMightNotHonour` failed without the fix, for a renewal and for a grant. The seeded simulation has no TTLs in its replies, so it has no form of this.

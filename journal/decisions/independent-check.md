@@ -393,3 +393,8 @@ No run lost a write without an override, gave a client a wrong answer, showed tw
 `salvage` also printed writes that had been proposed twice, and were not lost. It now leaves those out, or marks them and exits 3 where it can't tell (`TestASalvageLeavesOutAWriteWhoseFirstProposalWasKept`).
 
 It did not check Kubernetes, a real bucket, disputes, sites with two zones, promise 8, torn sectors or large databases.
+
+## Where the independent checks are wrong
+
+- The checker takes any certificate with an override for one that opened. In one run an override lapsed, the cluster recovered with no loss, and the checker reported a missing leap (C10) and too large a loss (O5). The operators' log shows that the override's generation never opened.
+- The witness's `override-then-return` expects a block, but mirrors now recover those clusters. It passes with `-mirror none`.

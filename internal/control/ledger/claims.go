@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -37,7 +38,7 @@ func (s *Store) ClaimRoom(ctx context.Context, measure func() (needed, free int,
 	release = func() { s.dropClaim(ctx, key) }
 	own, err := s.swap(ctx, key, 0, roomClaim{needed, time.Now().Add(claimLasts).UTC()}, new(pb.TxnRequest))
 	if err == nil {
-		err = s.awaitRoom(ctx, own, measure)
+		err = s.awaitRoom(ctx, key, own, measure)
 	}
 	if err != nil {
 		release()
@@ -47,9 +48,9 @@ func (s *Store) ClaimRoom(ctx context.Context, measure func() (needed, free int,
 }
 
 // awaitRoom does not refuse for the sake of an earlier claim, which may come to nothing, or be on record already.
-func (s *Store) awaitRoom(ctx context.Context, own Version, measure func() (needed, free int, _ error)) error {
+func (s *Store) awaitRoom(ctx context.Context, key string, own Version, measure func() (needed, free int, _ error)) error {
 	for {
-		claimed, err := s.claimedBefore(ctx, own)
+		claimed, err := s.claimedBefore(ctx, key, own)
 		if err == nil {
 			err = s.Sync(ctx) // so that the cache has the members of each claim that has gone
 		}
@@ -67,7 +68,8 @@ func (s *Store) awaitRoom(ctx context.Context, own Version, measure func() (need
 	}
 }
 
-func (s *Store) claimedBefore(ctx context.Context, own Version) (volumes int, _ error) {
+// claimedBefore orders the claims of one batch, which have the same version, by their keys.
+func (s *Store) claimedBefore(ctx context.Context, key string, own Version) (volumes int, _ error) {
 	all, err := s.read(ctx, under(claimsPrefix))
 	if err != nil {
 		return 0, err
@@ -76,7 +78,7 @@ func (s *Store) claimedBefore(ctx context.Context, own Version) (volumes int, _ 
 		switch c, err := valueOf[roomClaim](kv); {
 		case err != nil:
 			return 0, err
-		case Version(kv.ModRevision) >= own:
+		case cmp.Or(cmp.Compare(Version(kv.ModRevision), own), cmp.Compare(string(kv.Key), key)) >= 0:
 		case time.Now().After(c.Until):
 			s.dropClaim(ctx, string(kv.Key))
 		default:

@@ -220,7 +220,11 @@ func (g *globals) showDeletion(w io.Writer, d deletion) {
 		fmt.Fprintf(w, "To undo the deletion, fetch that file and: %s\n", g.command("import %s FILE", d.Cluster))
 	}
 	if d.storesLastWrites {
-		fmt.Fprintf(w, "Any later write is stored too. To get back all of them, once it has left: %s\n", g.command("restore %s --uid %s --latest --as NEW", d.Cluster, d.UID))
+		unless := ""
+		if d.LastBackup == nil {
+			unless = ", unless the store shows that an earlier deletion has finished"
+		}
+		fmt.Fprintf(w, "Any later write is stored too%s. To get back all of them, once it has left: %s\n", unless, g.command("restore %s --uid %s --latest --as NEW", d.Cluster, d.UID))
 	} else if n := len(d.Eras); n > 0 && d.Eras[n-1].To.Revision > d.reached {
 		fmt.Fprintf(w, "To get back all that is archived: %s\n", g.command("restore %s --uid %s --to-revision %d --as NEW", d.Cluster, d.UID, d.Eras[n-1].To.Revision))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
@@ -79,4 +80,20 @@ func TestABlockedClusterIsNotDeletedAheadOfItsStore(t *testing.T) {
 	order.NoLastWrites = true
 	give(t, bed, api.Delete, order)
 	require.True(t, bed.Record("billing").Deleting)
+}
+
+func TestARepeatedDeletionOwesNothingThatTheFirstHasStored(t *testing.T) {
+	bed := admintest.Start(t)
+	c := admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
+	c.Record.Unproved = &fleet.Block{Cause: fleet.Condemned}
+	bed.Add(c)
+	settled := bed.Record("shop")
+	settled.Deleting, settled.Unproved = true, nil
+	require.NoError(t, bed.Backups.PutRecordCopy(t.Context(), fleet.RecordCopy{Fleet: bed.Authority.Fleet(), Version: 1, Record: settled}))
+	give(t, bed, api.Delete, api.DeleteRequest{Cluster: "shop", UID: settled.UID})
+	var result error
+	if bed.Record("shop").OwesLastWrites() {
+		result = errors.New("it waits for a majority of the volumes again")
+	}
+	known.Bug{Name: "a-half-done-deletion-waits-after-a-rebuild", Symptom: "waits for a majority"}.Always(t, result)
 }

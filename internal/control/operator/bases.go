@@ -7,6 +7,7 @@ import (
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 )
@@ -29,10 +30,31 @@ func (o *Operator) takeBase(ctx context.Context, c fleet.Cluster) error {
 
 // storeLastWrites lets a deletion go on, once the store has all of a sealed volume's log.
 func (o *Operator) storeLastWrites(ctx context.Context, c fleet.Cluster, agent string, from fleet.Identity) error {
+	if c.MayBeDeletedBefore() {
+		notes, err := o.backups.DeletionNotes(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
+		if err != nil {
+			return err
+		} else if notes.Gone { // an earlier deletion has ended the store's history
+			return o.noteBased(ctx, c)
+		} else if err := o.expectGoesOn(ctx, c, agent, from.Volume); err != nil {
+			return err
+		}
+	}
 	if _, err := api.StoreSealed.Call(ctx, o.Agents, agent, api.StoreSealedRequest{Identity: from, At: time.Now()}); err != nil {
 		return err
 	}
 	return o.noteBased(ctx, c)
+}
+
+// expectGoesOn fails unless a volume's log is shown to go on from the store's last entry, if there is one.
+func (o *Operator) expectGoesOn(ctx context.Context, c fleet.Cluster, agent string, v fleet.VolumeID) error {
+	end, err := o.backups.End(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
+	if err != nil || end.Index == 0 {
+		return err
+	}
+	req := api.CompareLogRequest{VolumeRef: message.VolumeRef{UID: c.UID, Volume: v}, End: end, Committed: end}
+	_, err = api.CompareLog.Call(ctx, o.Agents, agent, req)
+	return err
 }
 
 // noteBased strikes off the snapshot that a record wanted, unless it has since come to want another.

@@ -19,7 +19,10 @@ func (c *Cluster) SettleLastWrites() { c.Baseless = 0 }
 // blocked after a rebuild, for an earlier order that may have owed them, or for want of the store, which would show one.
 // No block of those has its last entries archived. It is false if they may not follow from what the store has.
 func (c Cluster) MayHaveOwedLastWrites() bool {
-	b := c.Unproved
-	return b != nil && (b.Cause == Condemned || b.Cause == StoreAway) && b.Reach == Position{} &&
-		!c.Deleting && !c.Guessed && c.Opened != 0 && c.KnowsUID()
+	return c.MayBeDeletedBefore() && c.Unproved.Reach == Position{} && !c.Deleting && !c.Guessed && c.Opened != 0 && c.KnowsUID()
+}
+
+// MayBeDeletedBefore reports whether the cluster has such a block. No backup then shows that the store has its history.
+func (c Cluster) MayBeDeletedBefore() bool {
+	return c.Unproved != nil && (c.Unproved.Cause == Condemned || c.Unproved.Cause == StoreAway)
 }

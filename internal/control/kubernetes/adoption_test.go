@@ -151,7 +151,7 @@ func TestALostFleetsClusterIsNotAdoptedAgain(t *testing.T) {
 	s := startShop(t, map[string]any{})
 	lost := &backup.Segment{Last: fleet.Position{Term: 1, Index: 2}, At: time.Now()}
 	require.NoError(t, s.bed.Backups.PutSegment(t.Context(), backup.Cluster{Name: "lost", UID: "earlier"}, lost, backup.Contents{}))
-	operator := admin.Server{Deps: admin.Deps{Store: s.bed.Store, Backups: s.bed.Backups}}
+	operator := admin.Server{Deps: admin.Deps{Store: s.bed.Store, Authority: s.bed.Authority, Backups: s.bed.Backups}}
 	require.ErrorContains(t, operator.CheckAdoptee(t.Context(), fleet.Spec{Name: "lost", Members: 3}, 1), "a lost fleet's cluster")
 
 	api.ListAdoptions.Handle(s.bed.Mux, func(context.Context, []fleet.ClusterName) ([]api.Adoption, error) { return nil, nil })

@@ -18,7 +18,7 @@
 - To believe the file of every member. Then a restart of all agents, beside members that served on, is an outage.
 - For the third cause, to ignore a voter whose latest break is later than the others'. Its earlier service is all that tells two paused agents from two paused members, so that lists outages that never were. A list of breaks in each hint would only move the bound. The cause needs the operators to be away from the end of one outage until after the next break.
 
-**Limits.** A real power cut can lose the file's last few seconds, so the outage may be dated that much too early. If every voter's agent dies first and the members later, it is dated from the agents' end.
+**Limits.** A real power cut can lose the file's last few seconds, so the outage may be dated that much too early. If every voter's agent dies first and the members later, it is dated from the agents' end (`TestAnOutageIsDatedFromItsMembersEndAndNotTheirAgents`, an expected failure). Only a file that each member touches once a second could tell, and that was not tried: it would add a write a second for each member of a full machine.
 
 **Not explained.** Whether these also caused the wrong outages after a hot recovery on an overloaded host. [A likelier cause](an-agents-pause-passed-for-an-outage.md) was found later.
 

@@ -63,6 +63,12 @@ func TestAVotersLaterBreakHidesNoOutage(t *testing.T) {
 	known.Bug{Name: "a-later-break-hides-an-outage", Symptom: "has 0 of 1"}.Always(t, recordsOutages(t, 1, out, out, "ss............sss....ss"))
 }
 
+func TestAnOutageIsDatedFromItsMembersEndAndNotTheirAgents(t *testing.T) {
+	const watched, unwatched = "sssssssssssssXss", "ssxxxxxxxxxxxXss"
+	require.NoError(t, recordsOutages(t, 0, watched, watched, watched))
+	known.Bug{Name: "an-outage-is-dated-from-its-agents-end", Symptom: "has 1 of 0"}.Always(t, recordsOutages(t, 0, unwatched, unwatched, unwatched))
+}
+
 func TestAgentsThatRestartBesideServingMembersMakeNoOutage(t *testing.T) {
 	const away, serves, restarts, unwatched = "ss............ss", "ssssssssssssssss", "sssssssssssxssss", "ssxxxxxxxxxxxxss"
 	require.NoError(t, recordsOutages(t, 0, away, serves, restarts))

@@ -11,3 +11,5 @@
 **Cost.** A store that hangs delays a rebuild by 15 s.
 
 **Test.** `ledger` `TestTheStoreIsAmongARebuiltLedgersFirstPlaces`, which fails without either fix. It reads the first set that was ever written.
+
+**A second reader** found 567e5f3e looser. Its five tries let three tests pass though four rebuilds in five were refused with the store in reach, and two of those tests make no handshake with a store. The rebuild has one try again. The race was in the first handshake with the stand-in store, so the set-up now waits for that connection.

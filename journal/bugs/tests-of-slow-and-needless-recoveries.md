@@ -14,6 +14,8 @@
 
 The stalls, the jam, the back-off and the cost of a handshake are made up by those tests. Each shows one way to its row's symptom, and perhaps not the way of the run that was seen.
 
+**A second reader** found the three rounds that 567e5f3e gave `TestWritesLeaveTheMemoryOfAMemberThatSendsACopy` as strict as its one. The first round is the old test, with the same limit and wait. A member must now stay under that limit after each of three, and the test still fails if the symptom never shows.
+
 **Elections under loss.** Three members lost 3 of 16 packets between them, in a network namespace, and their leader was killed. These are seconds to the next commit, in about 300 runs each on a busy host.
 
 | | median | p90 | the slowest three |

@@ -27,7 +27,7 @@ A model that wrote none of the changes read each change to a test, checker or mu
 
 ## Races
 
-- TestTheStoreIsAmongARebuiltLedgersFirstPlaces failed once when starved. A rebuild now asks the store who is revoked, and that handshake timed out. The test now repeats a rebuild that is refused as out of reach.
+- TestTheStoreIsAmongARebuiltLedgersFirstPlaces failed once when starved. A rebuild now asks the store who is revoked, and that handshake timed out. A repeat of the rebuild was [found looser](../bugs/a-rebuilt-ledgers-first-places-lacked-the-store.md), so the test now connects first.
 - TestWritesLeaveTheMemoryOfAMemberThatSendsACopy needs its writes to end within one copy. Measured, the symptom goes after about 135 s, and starved runs took up to 80 s. It now has three rounds.
 - The ledger's tests of rebuilds wait a minute for replicas to settle or rejoin. With the race detector and 16 beds on two cores that ran out in one run of four, and with 32 beds in all four. Older tests failed with the new ones, and operators took the ledger over by turns. This is not mended.
 - TestAFollowerKeepsUpWithThousandsOfRenewalsOnOneStream times out now and then with the race detector and under a core. It did so at 0fae1978 too, in one run of four, as it does now. A renewal has etcd's 7 s, and the first hundred took 7 to 13 s while their connections were opened. One time-out came long after that. This is not mended.

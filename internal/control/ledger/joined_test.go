@@ -29,16 +29,10 @@ func (s *site) loseEveryDisk() {
 }
 
 // rebuildAt0 needs op0 to hear each other operator that runs.
-func (s *site) rebuildAt0(others int) (rebuilt Rebuilt) {
+func (s *site) rebuildAt0(others int) Rebuilt {
 	require.Eventually(s.t, func() bool { return len(s.stores[0].replica.answers.all()) == others }, patience, 10*time.Millisecond)
 	client := rpc.NewClient(s.credentials(pki.Admin, "ada"), pki.Operator)
-	var err error
-	for range 5 { // a starved handshake with the store can time out, and the rebuild is then refused before it begins
-		rebuilt, err = rebuild.Call(s.t.Context(), client, s.stores[0].replica.peers["op0"], RebuildRequest{Reason: "every disk is lost", ConfirmedStopped: true})
-		if fleet.ReasonOf(err) != fleet.OutOfReach {
-			break
-		}
-	}
+	rebuilt, err := rebuild.Call(s.t.Context(), client, s.stores[0].replica.peers["op0"], RebuildRequest{Reason: "every disk is lost", ConfirmedStopped: true})
 	require.NoError(s.t, err)
 	return rebuilt
 }
@@ -105,6 +99,11 @@ func (s *site) withSlowFirstFloor(delay time.Duration) *backup.Store {
 	}))
 	backups, err := backup.Open(s.t.Context(), simstore.URL(l.Addr().String(), s.configs[0].Credentials.Dir))
 	require.NoError(s.t, err)
+	// A starved handshake can time out. The rebuild has one try, so it gets a connection that is open.
+	require.Eventually(s.t, func() bool {
+		_, err := backups.HasRevokedAdmin(s.t.Context(), s.configs[0].Credentials.Fleet, "nobody")
+		return err == nil
+	}, patience, 10*time.Millisecond)
 	return backups
 }
 

@@ -113,10 +113,33 @@ func (o *Operator) Assess(ctx context.Context, name fleet.ClusterName) (message.
 }
 
 func (o *Operator) assessHere(ctx context.Context, name fleet.ClusterName) (message.Assessment, error) {
-	record, err := o.store.Get(ctx, name)
-	if err != nil {
-		return message.Assessment{}, err
+	return o.assessLatest(ctx, name, o.assessRecord)
+}
+
+// mostLooks keeps a stream of edits from holding an assessment up.
+const mostLooks = 4
+
+// assessLatest looks again if it finds a new block, and the record has changed meanwhile. Volumes that have acted on that
+// change contradict the record that the look began with. A worker's write of such a block fails for the same reason.
+func (o *Operator) assessLatest(ctx context.Context, name fleet.ClusterName, look func(context.Context, ledger.Record) (message.Assessment, error)) (a message.Assessment, _ error) {
+	var looked ledger.Version
+	for range mostLooks {
+		record, err := o.store.Get(ctx, name)
+		if err != nil {
+			return message.Assessment{}, err
+		} else if record.Version == looked {
+			break
+		}
+		looked = record.Version
+		if a, err = look(ctx, record); err != nil || a.Verdict != string(plan.Blocked) || record.Blocked != nil {
+			return a, err
+		}
 	}
+	return a, nil
+}
+
+func (o *Operator) assessRecord(ctx context.Context, record ledger.Record) (message.Assessment, error) {
+	name := record.Spec.Name
 	// A worker of its own, which takes no step, borrows what the real one has learned.
 	w, place := newWorker(o, name, plan.Next), 0
 	if working := o.crew.worker(name); working != nil {

@@ -50,7 +50,8 @@ type Gate struct {
 	launched   time.Time
 	staggering bool
 	// took is how long the last barrier took to succeed, or to be overdue.
-	took time.Duration
+	took  time.Duration
+	speed roundSpeed
 	// proved is when the latest round that has succeeded began. proving is set while Proved makes one.
 	proved  api.Uptime
 	proving bool

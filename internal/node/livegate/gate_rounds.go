@@ -123,8 +123,35 @@ func (g *Gate) prove(round gate.Round, by func(context.Context) error) {
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			g.took = time.Since(began)
+			g.speed.note(began, time.Now())
 		}
 	}()
+}
+
+// roundSpeed tells rounds that are always slow, as on a long link, from those that one pause or outage held up.
+type roundSpeed struct {
+	// firstSlow is when the first slow barrier since the last quick one ended, or zero.
+	firstSlow time.Time
+	// slow is set if one that began after that was slow too.
+	slow bool
+}
+
+func (p *roundSpeed) note(began, ended time.Time) {
+	switch {
+	case ended.Sub(began) < SlowRound:
+		*p = roundSpeed{}
+	case p.firstSlow.IsZero():
+		p.firstSlow = ended
+	case !began.Before(p.firstSlow):
+		p.slow = true
+	}
+}
+
+// Slow reports whether TryRound would probably wait in vain.
+func (g *Gate) Slow() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.speed.slow
 }
 
 // applied notes that a round's entry has been applied, and returns the terms that it was judged by.

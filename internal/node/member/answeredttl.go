@@ -34,9 +34,9 @@ func (m *member) countsFrom() api.Uptime {
 	return min(api.Now(), m.gate.Proved().Add(m.node.Cfg.ElectionTimeout()))
 }
 
-// proveIfLate lets a member that was held up once name whole TTLs again.
+// proveIfLate lets a member that was held up once name whole TTLs again. Where every round is slow, it would only hold up the reply.
 func (m *member) proveIfLate(ctx context.Context) {
-	if now := api.Now(); m.countsFrom() < now {
+	if now := api.Now(); m.countsFrom() < now && !m.gate.Slow() {
 		m.gate.TryRound(ctx)
 	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** The operator sends a sum of its logins, and a member asks again for any keys that came under another sum. Its clients of the old cluster are by user and certificate. Keys are replaced and never removed, since a call that lost its keys on the way would be dialled with the fleet's own certificate. So a repeat that leaves a user out takes nothing away from a member that runs.
 
-**Tests.** `oldetcd` `TestARelayTakesAUsersRenewedCertificate`, which failed without either half, and `adopter` `TestMembersLearnThatTheLoginsHaveChanged`. A fleet with a stock etcd that stopped trusting the first certificate showed the hang before, and not after.
+**Tests.** `oldetcd` `TestARelayTakesAUsersRenewedCertificate`, which failed without either half, and `adopter` `TestMembersLearnThatTheLoginsHaveChanged`, which failed both with no sum in the request and with no second try for a member of an earlier release. A fleet with a stock etcd that stopped trusting the first certificate showed the hang before, and not after.
 
 **Cost.** A member of an earlier release refuses the sum, is told again without it, and keeps its first keys until it restarts. The connections of a replaced certificate stay until the cutover.

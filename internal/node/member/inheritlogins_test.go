@@ -52,7 +52,7 @@ func TestARollRevivesNoToken(t *testing.T) {
 		}))
 	}
 	for _, p := range members {
-		// A member asks once, and on a busy machine its peer can be too slow.
+		// On a busy machine its peer can be too slow.
 		for tries, inherited := 1, false; !inherited; tries++ {
 			require.LessOrEqual(t, tries, 5, "it knows of nothing from before its start")
 			began := time.Now()

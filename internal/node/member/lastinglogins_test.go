@@ -190,3 +190,63 @@ func TestATokensFirstUseInAWhileIsNotedAtOnce(t *testing.T) {
 		return strings.Contains(string(text), serialOf(login))
 	}, soon, askAgain)
 }
+
+func TestAMemberThatStartsAsksASilentPeerAgain(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	restarted, silent := members[1], members[2]
+	early := silent.hearOfALogin()
+	c.enableAuth(members[0].client())
+	members[0].awaitUse(early, time.Time{}) // so it has asked, and won't pass the next one on
+	restarted.kill()
+	serial := silent.hearOfALogin()
+	silent.signal(syscall.SIGSTOP)
+	serve(time.Hour, restarted.run())
+	time.Sleep(changeTimeout + askWait) // in which the first asking fails
+	silent.signal(syscall.SIGCONT)
+	restarted.awaitUse(serial, time.Time{})
+}
+
+// hearOfALogin has only this member know of a token, as if the one that had told it were lost.
+func (p *process) hearOfALogin() (serial string) {
+	serial = newSerial(1, time.Now())
+	news, peer := loginsRequest{peerOf(p.Identity, p.Identity.Member), []string{serial}}, p.peerClient()
+	eventually(p.c.t, func() error { return errOf(noteLogins.Call(p.c.context(), peer, p.Address.Peer, news)) })
+	return serial
+}
+
+func TestMembersThatMeetAgainAfterARecoveryLearnWhatTheyMissed(t *testing.T) {
+	t.Parallel()
+	c, members := whole(t)
+	k, source, second := c.newKeeper(), members[1], members[2]
+	early := source.hearOfALogin()
+	c.enableAuth(members[0].client())
+	second.awaitUse(early, time.Time{}) // so it has asked under its old ID
+	old := k.attach(members[0])
+	members[0].kill()
+	second.freeze(1)
+	origin, _ := k.leadAlone(source, old)
+	require.NoError(t, second.rejoin(source, origin))
+	sources, seconds := source.hearOfALogin(), second.hearOfALogin()
+	source.change(fleet.AddLearner, second)
+	second.awaitUse(sources, time.Time{})
+	source.awaitUse(seconds, time.Time{})
+}
+
+func TestAUseJustBeforeACrashKeepsItsTokenLive(t *testing.T) {
+	made := time.Now().Truncate(time.Second)
+	l, serial, used := logins{began: made}, newSerial(1, made), made.Add(untoldFor()/2)
+	l.note(serial, true, made)
+	noted := l.noted()
+	if news := l.note(serial, true, used); news {
+		noted = l.noted()
+	}
+	restarted, later := logins{began: used}, used.Add(tokenIdle-time.Second)
+	restarted.inherit(noted.bequest(used), used)
+	require.True(t, l.state(serial, later).Live)
+	var result error
+	if !restarted.state(serial, later).Live {
+		result = errors.New("it ends early")
+	}
+	known.Bug{Name: "a-crash-forgets-a-tokens-last-use", Symptom: "it ends early"}.Always(t, result)
+}

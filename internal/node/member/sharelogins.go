@@ -2,10 +2,14 @@ package member
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -75,20 +79,41 @@ func (m *member) tellUntold() {
 	}
 }
 
-// fetchLogins learns of the tokens that were in use, and the passwords that matched, before this member started.
+// fetchLogins asks each peer for what it knew before the two were in one membership, and this process ran. News goes to an ID,
+// so a member that rejoins under a new one asks again. It tries until the peer has answered, or what that knew is stale.
 func (m *member) fetchLogins(ctx context.Context) {
-	if m.gate.Await(ctx, math.MaxInt64) != nil || !m.node.AuthStore().IsAuthEnabled() {
-		return
+	var askUntil sync.Map
+	for self := m.node.id(); m.gate.Await(ctx, math.MaxInt64) == nil; {
+		if id := m.node.id(); id != self {
+			self = id
+			askUntil.Clear()
+		}
+		if m.node.AuthStore().IsAuthEnabled() && m.node.Cluster().Member(types.ID(self)) != nil {
+			m.toPeers(func(address string, ref peerRef) {
+				until, _ := askUntil.LoadOrStore(ref.Member, time.Now().Add(tokenIdle))
+				if time.Now().Before(until.(time.Time)) && m.fetchLoginsFrom(ctx, address, ref) {
+					askUntil.Store(ref.Member, time.Time{})
+				}
+			})
+		}
+		if !pace.NextChore(ctx) {
+			return
+		}
 	}
+}
+
+// fetchLoginsFrom learns which tokens are in use, and which passwords have matched. It reports whether another try would gain nothing.
+func (m *member) fetchLoginsFrom(ctx context.Context, address string, ref peerRef) bool {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	m.toPeers(func(address string, ref peerRef) {
-		matches, _ := swapMatches.Call(ctx, m.peers, address, matchesRequest{peerRef: ref, WantAll: true}) // another may answer
-		m.takeMatches(matches)
-		if known, err := askLogins.Call(ctx, m.peers, address, ref); err == nil {
-			m.logins.inherit(known, time.Now())
-		}
-	})
+	matches, _ := swapMatches.Call(ctx, m.peers, address, matchesRequest{peerRef: ref, WantAll: true}) // or it hashes the passwords
+	m.takeMatches(matches)
+	asked := time.Now() // so that a late answer makes no use more recent
+	known, err := askLogins.Call(ctx, m.peers, address, ref)
+	if err == nil {
+		m.logins.inherit(known, asked)
+	}
+	return err == nil || errors.Is(err, rpc.ErrNoSuchCall)
 }
 
 func (m *member) swapMatches(_ context.Context, req matchesRequest) ([]match, error) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -84,6 +85,7 @@ func TestARenewalWaitsForASecondRoundOnlyIfThatMayComeInTime(t *testing.T) {
 		m := &member{gate: g, node: &node{EtcdServer: new(etcdserver.EtcdServer)}} // with no election time-out, every round is too old
 		waitAfter := func(took time.Duration, rounds, sideBySide int) time.Duration {
 			time.Sleep(livegate.BarrierLife) // for those that nobody waits for
+			synctest.Wait()
 			e.commitTime = took
 			for range rounds {
 				var calls sync.WaitGroup

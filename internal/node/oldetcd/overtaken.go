@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 )
@@ -27,17 +28,31 @@ type overtaken struct {
 
 // check returns the error that makes a client log in again, if one of its watches is refused for a token that was lately overtaken.
 func (o *overtaken) check(client context.Context, replies []proto.Message, now time.Time) error {
-	refused := slices.ContainsFunc(replies, func(reply proto.Message) bool {
-		news, _ := reply.(*pb.WatchResponse)
-		return news.GetCreated() && news.Canceled && news.CancelReason == rpctypes.ErrGRPCAuthOldRevision.Error()
-	})
-	if !refused || len(metadata.ValueFromIncomingContext(client, rpctypes.MetadataClientAPIVersionKey)) == 0 {
+	if !refusesAWatch(replies, rpctypes.ErrGRPCAuthOldRevision) || len(metadata.ValueFromIncomingContext(client, rpctypes.MetadataClientAPIVersionKey)) == 0 {
 		return nil
 	}
 	if tokens := metadata.ValueFromIncomingContext(client, rpctypes.TokenFieldNameGRPC); len(tokens) > 0 && o.isRecent(tokens[0], now) {
 		return loginChanged(rpctypes.ErrGRPCAuthOldRevision)
 	}
 	return nil
+}
+
+// checkOwnLogin ends a stream whose watch is refused for the login that the relay made for it. The client has none to repeat, and its next stream gets a new one.
+func (t *target) checkOwnLogin(conn *grpc.ClientConn, replies []proto.Message) error {
+	for _, void := range []error{rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCAuthOldRevision, rpctypes.ErrGRPCUserEmpty} {
+		if refusesAWatch(replies, void) && t.byPassword(conn) {
+			return loginChanged(void)
+		}
+	}
+	return nil
+}
+
+// refusesAWatch compares text, which is all that etcd's protocol gives of the reason.
+func refusesAWatch(replies []proto.Message, reason error) bool {
+	return slices.ContainsFunc(replies, func(reply proto.Message) bool {
+		news, _ := reply.(*pb.WatchResponse)
+		return news.GetCreated() && news.Canceled && news.CancelReason == reason.Error()
+	})
 }
 
 func (o *overtaken) isRecent(token string, now time.Time) bool {

@@ -29,7 +29,7 @@ func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method
 			return
 		}
 		select {
-		case requests <- &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}:
+		case requests <- progressRequest():
 		default: // it is asked again
 		}
 	}
@@ -61,12 +61,20 @@ func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method
 		if err != nil {
 			return err
 		}
-		go sendRequests(ctx, old, requests)
+		var progress orderedProgress
+		go sendRequests(ctx, old, requests, progress.sends)
 		watches := freshWatches{after: map[int64]fleet.Revision{}}
 		go readRequests(ctx, client, method, requests, func(create *pb.WatchCreateRequest) { watches.ask(ctx, to, conn, create) })
-		replies := readAhead(ctx, func() (proto.Message, error) { return readReply(old, method, to.id, &watches) })
+		isMeant := func(news *pb.WatchResponse) bool {
+			if progress.misleads(news) {
+				go enqueue(ctx, requests, progressRequest())
+				return false
+			}
+			return watches.amend(news)
+		}
+		replies := readAhead(ctx, func() (proto.Message, error) { return readReply(old, method, to.id, isMeant) })
 		refused, err := sendReplies(ctx, client, replies, func(arrived []proto.Message) error {
-			if err := r.overtaken.check(client.Context(), arrived, time.Now()); err != nil {
+			if err := cmp.Or(r.overtaken.check(client.Context(), arrived, time.Now()), to.checkOwnLogin(conn, arrived)); err != nil {
 				return err
 			}
 			return checkRights(ctx, conn, arrived, func(at fleet.Revision) bool { return to.usersStood(staying, users, at) })
@@ -87,7 +95,7 @@ func outlivesToken(method string) bool {
 }
 
 // readReply returns the next that is meant for the client.
-func readReply(old grpc.ClientStream, method string, cluster uint64, watches *freshWatches) (proto.Message, error) {
+func readReply(old grpc.ClientStream, method string, cluster uint64, isMeant func(*pb.WatchResponse) bool) (proto.Message, error) {
 	for {
 		var reply proto.Message = new(anyReply)
 		switch method {
@@ -101,7 +109,7 @@ func readReply(old grpc.ClientStream, method string, cluster uint64, watches *fr
 		if err := cmp.Or(old.RecvMsg(reply), checkSender(reply, cluster)); err != nil {
 			return nil, err
 		}
-		if news, watching := reply.(*pb.WatchResponse); !watching || watches.amend(news) {
+		if news, watching := reply.(*pb.WatchResponse); !watching || isMeant(news) {
 			return reply, nil
 		}
 	}
@@ -151,19 +159,27 @@ func readRequests(ctx context.Context, client grpc.ServerStream, method string, 
 		if watch, _ := req.(*pb.WatchRequest); watch.GetCreateRequest() != nil {
 			beforeWatch(watch.GetCreateRequest())
 		}
-		select {
-		case requests <- req:
-		case <-ctx.Done():
+		if !enqueue(ctx, requests, req) {
 			return
 		}
 	}
 }
 
+func enqueue(ctx context.Context, requests chan<- any, req any) bool {
+	select {
+	case requests <- req:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // sendRequests leaves any failure for the receiving side to learn.
-func sendRequests(ctx context.Context, old grpc.ClientStream, requests <-chan any) {
+func sendRequests(ctx context.Context, old grpc.ClientStream, requests <-chan any, before func(any)) {
 	for {
 		select {
 		case req := <-requests:
+			before(req)
 			if req == nil || old.SendMsg(req) != nil {
 				_ = old.CloseSend() // it never fails
 				return

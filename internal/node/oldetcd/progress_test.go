@@ -1,0 +1,92 @@
+package oldetcd
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"requorum/internal/core/adoption"
+)
+
+func progressAt(revision int64) *pb.WatchResponse {
+	return &pb.WatchResponse{WatchId: clientv3.InvalidWatchID, Header: &pb.ResponseHeader{Revision: revision}}
+}
+
+func watchFrom(revision int64) *pb.WatchRequest {
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("app/"), StartRevision: revision}}}
+}
+
+// reordering is an idle member at revision 8, whose reply to a creation overtakes its answer to the request before.
+type reordering struct{ lagging }
+
+func (reordering) Watch(s pb.Watch_WatchServer) error {
+	at := &pb.ResponseHeader{Revision: 8}
+	replies := [][]*pb.WatchResponse{nil, {{Header: at, Created: true}, progressAt(8), {Header: at, Events: []*mvccpb.Event{{Kv: &mvccpb.KeyValue{ModRevision: 2}}}}}, {progressAt(8)}}
+	for _, reply := range replies {
+		if _, err := s.Recv(); err != nil {
+			return err
+		}
+		for _, r := range reply {
+			if err := s.Send(r); err != nil {
+				return err
+			}
+		}
+	}
+	<-s.Context().Done()
+	return nil
+}
+
+func TestNoProgressPassesANewWatchsEvents(t *testing.T) {
+	t.Parallel()
+	old, r := grpc.NewServer(), NewRelay()
+	t.Cleanup(r.Open)
+	pb.RegisterKVServer(old, reordering{})
+	pb.RegisterWatchServer(old, reordering{})
+	r.Point(adoption.Source{Endpoints: []string{"http://" + serve(t, old)}}, 0, true)
+	ctx, cancel := context.WithTimeout(t.Context(), adoption.Patience)
+	defer cancel()
+	watches, err := pb.NewWatchClient(streamsOf(t, r)).Watch(ctx)
+	require.NoError(t, err)
+	require.NoError(t, watches.Send(progressRequest()))
+	require.NoError(t, watches.Send(watchFrom(2)))
+	next := func() *pb.WatchResponse {
+		news, err := watches.Recv()
+		require.NoError(t, err)
+		return news
+	}
+	require.True(t, next().Created)
+	require.Len(t, next().Events, 1)
+	require.EqualValues(t, clientv3.InvalidWatchID, next().WatchId, "the request is still answered")
+}
+
+func TestRequestsThatGotNoAnswerHoldProgressBackOnlyForAWhile(t *testing.T) {
+	var p orderedProgress
+	create := func(at int64) {
+		p.sends(watchFrom(2))
+		require.False(t, p.misleads(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: at}, Created: true}))
+	}
+	repeats := func(at int64) (n int) {
+		for p.sends(progressRequest()); p.misleads(progressAt(at)); n++ {
+			p.sends(progressRequest())
+		}
+		return n
+	}
+	p.sends(progressRequest())
+	p.sends(progressRequest())
+	create(8)
+	require.Equal(t, 2, repeats(8))
+	require.Zero(t, repeats(8))
+	create(8)
+	require.Zero(t, repeats(9), "a later revision follows the creation")
+	create(9)
+	require.Zero(t, repeats(9), "and ends all doubt")
+
+	p.sends(watchFrom(2))
+	p.sends(progressRequest())
+	require.True(t, p.misleads(progressAt(10)), "the member may hold events until it has replied to the creation")
+}

@@ -10,4 +10,4 @@
 
 **Cost.** 1.5 s while an operator is silent.
 
-**Tests.** `access` `TestAnOperatorOfDdde32baIsFoundOutBeforeALastBackupAndDeletesWithoutOne` has the question. The controller was checked on real processes.
+**Tests.** `access` `TestAnOperatorOfDdde32baIsFoundOutBeforeALastBackupAndDeletesWithoutOne` has the question. `kubernetes` `TestADeletionThatAnOperatorIsTooOldForLeavesNoBackup` fails if the controller does not ask it.

@@ -14,4 +14,4 @@
 
 **Cost.** To get an empty cluster in place of an inherited one, its `EtcdCluster` must be made again too.
 
-**What remains.** A namesake passes for the successor if the controller was down from before the deletion until that namesake's first recovery. Nothing in the record tells the two apart. `TestANamesakeThatHasRecoveredDoesNotPassForTheRestore` is its expected failure.
+**What it left.** [A namesake that had recovered passed for the successor](a-recovered-namesake-passed-for-a-restore.md).

@@ -54,7 +54,9 @@ func TestOneCommandRestoresALostSite(t *testing.T) {
 	require.Equal(t, []struct{ Cluster string }{{"shop"}, {"bank"}}, done)
 	got, _ := u.contentsNow("shop")
 	require.Equal(t, want, got)
-	require.Equal(t, 7, report[access.Explanation](t, u, "explain", "shop").Record.Spec.Priority)
+	heir := report[access.Explanation](t, u, "explain", "shop").Record
+	require.Equal(t, 7, heir.Spec.Priority)
+	require.True(t, heir.WasInherited())
 	require.Len(t, report[[]fleet.Override](t, u, "overrides"), 2)
 	require.ElementsMatch(t, []api.StoredState{api.StoredLive, api.StoredNamesake}, states()["shop"])
 	require.Empty(t, report[[]struct{ Cluster string }](t, u, restoreAll...))

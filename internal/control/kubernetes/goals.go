@@ -131,7 +131,7 @@ func (c *Controller) startAdoption(ctx context.Context, cluster *EtcdCluster, wa
 			return none, err
 		}
 		// A lost fleet's adoption is on no record. A copy has a seed, and the restore of an inherited cluster has none.
-		if adopted = mayBeRestored(record) && record.Spec.Seed == nil && !record.Deleting && sameSource(record.Spec, spec); adopted {
+		if adopted = record.WasInherited() && record.Spec.Seed == nil && !record.Deleting && sameSource(record.Spec, spec); adopted {
 			was = api.Adoption{UID: record.UID, Stage: adoption.Adopted}
 		}
 	case was.Stage.Undecided() && cluster.ownUID() == "" && cluster.Namespace != c.Namespace:

@@ -39,7 +39,7 @@ func (c *Controller) wouldInherit(ctx context.Context, spec fleet.Spec) (bool, e
 // checkInheritance refuses a spec that would now lead to anything but the lost fleet's cluster.
 func (c *Controller) checkInheritance(ctx context.Context, spec fleet.Spec) error {
 	switch record, err := c.record(ctx, spec.Name); {
-	case err != nil, record.Inherited, mayBeRestored(record):
+	case err != nil, record.Inherited, record.WasInherited():
 		return err
 	case record.UID == "": // a rebuild of the ledger drops the record too, and leaves the cluster to be found again
 		if inherited, err := c.wouldInherit(ctx, spec); inherited || err != nil {
@@ -47,11 +47,6 @@ func (c *Controller) checkInheritance(ctx context.Context, spec fleet.Spec) erro
 		}
 	}
 	return errDeclined
-}
-
-// mayBeRestored is false for a new cluster. A restore closes the first generation of an inherited one, and opens a later one.
-func mayBeRestored(c fleet.Cluster) bool {
-	return c.Generation > 1 || c.Generation == 1 && c.Phase == fleet.Closing
 }
 
 // decline has an object whose inherited cluster is gone adopt the etcd that it names, as a new object would. Any other keeps its loss.

@@ -1,7 +1,6 @@
 package kubernetes
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -14,10 +13,12 @@ import (
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 )
+
+// heirsLosses are those of an inherited cluster that has been restored.
+var heirsLosses = fleet.Losses{{Opened: 1, Override: 2}}
 
 func TestAnEtcdClusterFollowsAnInheritedClusterThroughItsRestore(t *testing.T) {
 	s := startShop(t, map[string]any{})
@@ -34,7 +35,7 @@ func TestAnEtcdClusterFollowsAnInheritedClusterThroughItsRestore(t *testing.T) {
 	become(fleet.Inherit("lost", restored.Spec, 7, fleet.LeaseBound{}), message.Blocked)
 	require.Contains(t, meta.FindStatusCondition(s.object().Status.Conditions, "Blocked").Message, "requorum restore shop --latest")
 
-	restored.Generation = 2
+	restored.Generation, restored.Losses = 2, heirsLosses
 	become(restored, message.Healthy)
 	require.EqualValues(t, restored.UID, s.object().Status.UID)
 	require.EqualValues(t, message.Healthy, s.object().Status.State)
@@ -117,17 +118,28 @@ func TestAnAdoptedClusterThatIsDeletedBeforeItsObjectSawItIsNotMadeAgainEmpty(t 
 }
 
 func TestANamesakeThatHasRecoveredDoesNotPassForTheRestore(t *testing.T) {
-	a := startHeir(t, map[string]any{})
-	a.forget()
-	namesake := admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
-	namesake.Record.UID, namesake.Summary.UID, namesake.Record.Generation = "namesake", "namesake", 2
-	a.bed.Add(namesake)
-	a.work()
-	var result error
-	if a.object().Status.UID == "namesake" {
-		result = errors.New("the object has taken the namesake over")
+	for name, change := range map[string]func(*fleet.Cluster){
+		"recovering": (*fleet.Cluster).Close,
+		"recovered":  func(c *fleet.Cluster) { c.Generation, c.Opened = 2, 2 },
+		"restored in place": func(c *fleet.Cluster) {
+			c.Generation, c.Opened, c.Losses = 2, 2, fleet.Losses{{Opened: 1, Override: 2, Voters: []fleet.VolumeID{c.Members[0].Volume}}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := startHeir(t, map[string]any{"deletionPolicy": deleteData})
+			a.forget()
+			namesake := admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
+			namesake.Record.UID, namesake.Summary.UID = "namesake", "namesake"
+			change(&namesake.Record)
+			a.bed.Add(namesake)
+			a.work()
+			require.Equal(t, declinedUID, a.object().Status.UID)
+			require.True(t, isGone[corev1.Secret](a.server, "shop"))
+			a.delete()
+			require.False(t, a.bed.Record("shop").Deleting)
+		})
 	}
-	known.Bug{Name: "a-recovered-namesake-passes-for-a-restore", Symptom: "taken the namesake over"}.Always(t, result)
 }
 
 func TestARestoredAdopteesObjectIsMadeAgain(t *testing.T) {
@@ -140,13 +152,15 @@ func TestARestoredAdopteesObjectIsMadeAgain(t *testing.T) {
 		"restored":                   {func(*fleet.Cluster) {}, retired, true},
 		"an etcd takes writes there": {func(*fleet.Cluster) {}, unfenced, false},
 		"from another address":       {func(c *fleet.Cluster) { c.Spec.Labels = fleet.Labels{api.SourceLabel: "other"} }, retired, false},
-		"made empty from an export":  {func(c *fleet.Cluster) { c.Generation = 1 }, retired, false},
+		"made empty from an export":  {func(c *fleet.Cluster) { c.Generation, c.Losses = 1, nil }, retired, false},
+		"that, and recovered":        {func(c *fleet.Cluster) { c.Losses = nil }, retired, false},
 		"made from a copy's backup":  {func(c *fleet.Cluster) { c.Spec.Seed = new(fleet.Backup) }, retired, false},
 		"being deleted":              {func(c *fleet.Cluster) { c.Deleting = true }, retired, false},
 	} {
 		a := startHeir(t, following())
 		restored := admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
 		restored.Summary.UID, restored.Record.Generation, restored.Record.Spec.Labels = restored.Record.UID, 2, a.bed.Record("shop").Spec.Labels
+		restored.Record.Losses = heirsLosses
 		c.change(&restored.Record)
 		a.delete()
 		a.forget()

@@ -34,6 +34,15 @@ func (c Cluster) RestoreArguments() string {
 // that has written under the old one, even if it runs after all.
 func (c *Cluster) Succeed(uid ClusterUID) { c.UID, c.Inherited = uid, false }
 
+// WasInherited reports whether a cluster is the restore of an inherited one, from the order on and for good.
+// Only such a cluster has a first generation that counts as opened, and had no member. Its first loss shows that.
+func (c Cluster) WasInherited() bool {
+	if len(c.Losses) > 0 {
+		return c.Losses[0].Opened == 1 && len(c.Losses[0].Voters) == 0
+	}
+	return !c.Inherited && c.Opened == 1 && len(c.Members) == 0
+}
+
 // LostFleet lets the clients of inherited clusters keep their certificates. It has two of its own, in DER: that fleet's
 // authority, and the one by which that vouches for this fleet's.
 type LostFleet struct {

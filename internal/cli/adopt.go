@@ -207,10 +207,10 @@ func adoptStartCommand(g *globals) *cobra.Command {
 			return err
 		}
 		source, err := readSource(a.Source, filepath.Dir(o.file))
-		if err == nil {
-			_, err = access.Change(ctx, client, api.StartAdoption, api.AdoptRequest{Spec: spec, Source: source})
+		if err != nil {
+			return err
 		}
-		return err
+		return startAdoption(ctx, client, api.AdoptRequest{Spec: spec, Source: source})
 	}
 	cmd := o.command(g, &cobra.Command{
 		Use: "start (CLUSTER --from URL[,URL] | -f FILE)", Short: "Copy a running etcd, and follow its writes",
@@ -259,6 +259,30 @@ func adoptStartCommand(g *globals) *cobra.Command {
 		cmd.MarkFlagsMutuallyExclusive("file", name)
 	}
 	return cmd
+}
+
+// startAdoption refuses a start that comes after the cutover. An etcd that has been restored at the old address
+// and is down looks like the one that the cutover stopped, so success would say that its data was copied.
+func startAdoption(ctx context.Context, client *access.Client, req api.AdoptRequest) error {
+	adoptionNow := func() (api.Adoption, error) {
+		all, err := access.Read(ctx, client, api.ListAdoptions, []fleet.ClusterName{req.Spec.Name})
+		if fleet.ReasonOf(err) == fleet.NotFound {
+			err = nil
+		}
+		return append(all, api.Adoption{})[0], err
+	}
+	was, err := adoptionNow()
+	if err != nil {
+		return err
+	} else if _, err := access.Change(ctx, client, api.StartAdoption, req); err != nil || !was.Stage.Decided() {
+		return err
+	}
+	now, err := adoptionNow()
+	if err != nil || now.UID != was.UID { // that cluster was deleted, and this is a new adoption
+		return err
+	}
+	return fleet.Refuse(fleet.Mismatch, "it was %s, so this has copied nothing. If an etcd has been restored at %s since, adopt that under a new name",
+		describeCutover(now), req.Source.Endpoints[0])
 }
 
 // hasSettings reports whether a spec has every setting that is given in another. A layout is only for the first members.

@@ -10,6 +10,6 @@
 
 **A first try** gave that refusal a reason of its own, and so exit 3. `TestAdoptionsOnPlainHostsOutliveTheLedger` showed that a stranger under a taken name had always given exit 2, so it keeps that.
 
-**Limit.** An etcd that is down, or that the given keys can't reach, still looks like one that the cutover has stopped.
+**Limit.** An etcd that is down, or that the given keys can't reach, still looks like one that the cutover has stopped. So [the command no longer exits 0 for any such repeat](a-start-after-a-cutover-exited-0.md).
 
 **Test.** `adopter` `TestAStartIsARepeatOnlyWhileTheOldClusterIsFenced`, and the tester's case.

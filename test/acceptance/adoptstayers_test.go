@@ -56,6 +56,7 @@ func TestAfterACutoverTheOldMembersAnswerNobody(t *testing.T) {
 	_, err = watches.Recv()
 	require.Error(t, err)
 	require.NoError(t, ctx.Err(), "a watch at the old address stays silent")
+	u.requireExit(3, "copied nothing", u.adoptStart(old)...)
 	for i, url := range old.urls {
 		stayer := u.dial([]string{url}, nil, "")
 		process := old.members[i].Process

@@ -10,4 +10,4 @@
 
 **Cost.** It needs an operator of this release, and a member that answers. As after any cutover, [an etcd that is down looks fenced](a-second-adoption-adopted-nothing.md).
 
-**Tests.** `kubernetes` `TestARestoredAdopteesObjectIsMadeAgain`, which failed first, `adopter` `TestAStartForALostFleetsAdopteeMayBeARepeatOnlyWhileItsEtcdIsFenced`, and the tester's case.
+**Tests.** `kubernetes` `TestARestoredAdopteesObjectIsMadeAgain`, which failed first, `adopter` `TestAStartForALostFleetsAdopteeMayBeARepeatOnlyWhileItsEtcdIsFenced`, whose fenced case fails without the operator's half, and the tester's case.

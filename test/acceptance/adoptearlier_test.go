@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -47,6 +49,13 @@ func earlier(t *testing.T, program, version string) string {
 	dir, err := buildEarlier()
 	require.NoError(t, err)
 	return filepath.Join(dir, program+"-"+version)
+}
+
+// mislabelled returns that release of 3.5 under the number of one that denies those transactions, so that its copy differs.
+func mislabelled(t *testing.T) string {
+	program := filepath.Join(t.TempDir(), "etcd")
+	must(t, exec.Command("sh", "-c", `LC_ALL=C sed "s/$1/3.5.99/g" "$0" > "$2" && chmod +x "$2"`, earlier(t, "etcd", etcd35), regexp.QuoteMeta(etcd35), program))
+	return program
 }
 
 var adoptMB = flag.Int("adopt-mb", 8, "the size of the database in TestAdoptEarlierVersions")
@@ -102,7 +111,7 @@ func (o *oldCluster) fill(bytes int) {
 
 func TestAdoptionRefusesWhatWouldBeLost(t *testing.T) {
 	t.Parallel()
-	program := earlier(t, "etcd", etcd35)
+	program := mislabelled(t)
 	u := up(t, emptyFleet)
 	withV2 := u.startOld(program, 1, false, "--enable-v2")
 	v2 := func(method string) {
@@ -149,34 +158,67 @@ func TestAdoptionRefusesWhatWouldBeLost(t *testing.T) {
 	old.requireAsItWas()
 }
 
-// etcd 3.5 lets a user who may only write ask for the previous value, and the copy's etcd denies that as it applies it.
-func TestACopysArchiveHasAWriteThatTheCopyAppliedDifferently(t *testing.T) {
-	t.Parallel()
-	program := earlier(t, "etcd", etcd35)
-	u := up(t, emptyFleet)
+// followWithBlindUser returns an old cluster whose copy has a backup, and a user who may only write the key "blind".
+func (u user) followWithBlindUser(program string) (*oldCluster, *clientv3.Client) {
 	old := u.startOld(program, 1, true)
-	_, err := old.root.RoleGrantPermission(t.Context(), "app", "blind", "", clientv3.PermissionType(clientv3.PermWrite))
-	require.NoError(t, err)
+	_, err := old.root.RoleGrantPermission(u.t.Context(), "app", "blind", "", clientv3.PermissionType(clientv3.PermWrite))
+	require.NoError(u.t, err)
 	blind := u.dial(old.urls, old.tls, "app")
 	u.run(u.adoptStart(old)...)
 	u.eventually(func(t *assert.CollectT) { u.mustRun(t, "backup", "shop") })
-	written, err := blind.Txn(t.Context()).Then(clientv3.OpPut("blind", "", clientv3.WithPrevKV())).Commit()
-	require.NoError(t, err)
-	u.eventually(func(t *assert.CollectT) { require.NoError(t, old.write()) }) // which takes that revision in the copy
-	u.awaitArchived(written.Header.Revision)
+	return old, blind
+}
 
+// restoreCopy returns a client of the copy as its archive has it at one of the old cluster's revisions.
+func (u user) restoreCopy(old *oldCluster, revision int64) *clientv3.Client {
+	u.eventually(func(t *assert.CollectT) { require.NoError(t, old.write()) }) // which takes that revision in a copy that is one short
+	u.awaitArchived(revision)
 	u.eventually(func(t *assert.CollectT) {
-		restored, _ := u.try("restore", "shop", "--to-revision", fmt.Sprint(written.Header.Revision), "--as", "again", "--wait", "0")
+		restored, _ := u.try("restore", "shop", "--to-revision", fmt.Sprint(revision), "--as", "again", "--wait", "0")
 		out, err := u.try("explain", "again")
 		require.NoError(t, err, restored+out)
 	})
 	u.eventually(func(t *assert.CollectT) {
 		require.Equal(t, message.Healthy, report[access.Explanation](t, u, "explain", "again").Summary.State)
 	})
-	tenant := report[access.Tenant](t, u, "env", "again", "--user", "root")
+	tenant := report[access.Tenant](u.t, u, "env", "again", "--user", "root")
 	config, err := tenant.TLS()
+	require.NoError(u.t, err)
+	return u.dial(tenant.Endpoints, config, "")
+}
+
+// That etcd lets a user who may only write ask for the previous value, and the copy's etcd denies that as it applies it.
+func TestACopysArchiveHasAWriteThatTheCopyAppliedDifferently(t *testing.T) {
+	t.Parallel()
+	program := mislabelled(t)
+	u := up(t, emptyFleet)
+	old, blind := u.followWithBlindUser(program)
+	written, err := blind.Txn(t.Context()).Then(clientv3.OpPut("blind", "", clientv3.WithPrevKV())).Commit()
 	require.NoError(t, err)
-	known.Bug{Name: "routine-backups-of-a-copy-that-differed", Symptom: "lacks the write"}.Always(t, u.lacks(u.dial(tenant.Endpoints, config, ""), "blind"))
+	known.Bug{Name: "routine-backups-of-a-copy-that-differed", Symptom: "lacks the write"}.Always(t, u.lacks(u.restoreCopy(old, written.Header.Revision), "blind"))
+}
+
+func TestACopyTakesTheTransactionsThatAnEarlierEtcdAllowed(t *testing.T) {
+	t.Parallel()
+	program := earlier(t, "etcd", etcd35)
+	u, ctx := up(t, emptyFleet), t.Context()
+	old, blind := u.followWithBlindUser(program)
+	lease, err := old.root.Grant(ctx, 300)
+	require.NoError(t, err)
+	_, err = old.root.Put(ctx, "roots", "", clientv3.WithLease(lease.ID))
+	require.NoError(t, err)
+	_, err = blind.Txn(ctx).Then(clientv3.OpPut("denied", "", clientv3.WithPrevKV())).Commit()
+	require.ErrorIs(t, err, rpctypes.ErrPermissionDenied)
+	written, err := blind.Txn(ctx).Then(
+		clientv3.OpPut("blind", "", clientv3.WithPrevKV()), clientv3.OpPut("app/leased", "", clientv3.WithLease(lease.ID)),
+		clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut("nested", "")}, nil),
+	).Commit()
+	require.NoError(t, err)
+
+	restored := u.restoreCopy(old, written.Header.Revision)
+	require.NoError(t, u.lacks(restored, "blind"))
+	require.Error(t, u.lacks(restored, "denied"))
+	u.run("adopt", "cutover", "shop") // which compares all keys
 }
 
 // Kubernetes runs on stock etcd. Its API server is restarted at the new address, and then never again.

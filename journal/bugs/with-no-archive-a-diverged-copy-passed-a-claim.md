@@ -10,6 +10,13 @@
 
 **Cost.** Each snapshot reads the last 16 entries of its log.
 
-**Open.** A snapshot of an earlier release has no such time, and nor does one whose last 16 entries bear none. Blocking for every such snapshot was weighed and not built. Retention leaves an idle cluster no segment, so it would block sound copies of those too, and nothing could free them but an override. Comparing rows would need the copy's database as of the snapshot's entry.
+**A snapshot with no such time.** An earlier release's has none, and nor does one whose last write bears none. It was passed on its term and index, which two copies share. It now counts as a doubt, like a log that does not reach back: the cluster is blocked, and its sealed log does not free it. That holds only in a store that was taken over, until the cluster first agrees with it, and not for a snapshot that this installation stored. So an upgrade alone blocks nothing.
 
-**Tests.** `agent` `TestWithNoArchiveASnapshotShowsWhoseHistoryItHas`, and the expected failure `TestWithNoArchiveAnEarlierReleasesSnapshotIsNotTakenOnTrust`.
+It costs a sound copy an override, if its original ran an earlier release and the store ends at a snapshot. That is so for most idle clusters even with the archive on. Two ways to spare them were read against the code and not built:
+
+| way | why not |
+| --- | --- |
+| Compare the snapshot's rows with the leader's | The leader has gone on, so that says nothing of users, roles and leases, or of rows that were compacted since |
+| Pass a snapshot whose time lies between those of its entry and the next | Two idle copies write the gate's entries at the same rate, so a twin often fits too |
+
+**Tests.** `agent` `TestWithNoArchiveASnapshotShowsWhoseHistoryItHas`; `TestWithNoArchiveAnEarlierReleasesSnapshotIsNotTakenOnTrust`, which was an expected failure; and for what must not block, `TestAnEarlierReleasesSnapshotStopsNothingInAStoreThatWasNotTakenOver` and `TestAnInstallationGoesOnFromItsOwnSnapshotThoughThatHasNoTime`.

@@ -165,8 +165,8 @@ func TestNoRestoreTakesASegmentThatAFormerOwnerLeft(t *testing.T) {
 }
 
 // compareWithATwinsSnapshot has a member that archives nothing compare its log with its original's snapshot. That ends at
-// an entry of the log's term and index, and is younger. change edits the snapshot's record.
-func compareWithATwinsSnapshot(t *testing.T, change func(record map[string]any)) (flushed, backedUp error) {
+// an entry of the log's term and index, and is younger. change edits the snapshot's record. freed is the answer that would end a block.
+func compareWithATwinsSnapshot(t *testing.T, change func(record map[string]any), claimants ...string) (flushed, backedUp, freed error) {
 	w := newWorld(t)
 	m := w.newMachine()
 	m.ArchiveEvery = 0
@@ -174,7 +174,8 @@ func compareWithATwinsSnapshot(t *testing.T, change func(record map[string]any))
 	m.restartAgent("")
 	c := m.create("shop")
 	c.write(5)
-	path := filepath.Join(c.BackupURL, must(m, api.TakeBackup, api.BackupRequest{Identity: c.id}).Key+".v1.json")
+	stored := must(m, api.TakeBackup, api.BackupRequest{Identity: c.id})
+	path := filepath.Join(c.BackupURL, stored.Key+".v1.json")
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)
 	var record map[string]any
@@ -186,34 +187,52 @@ func compareWithATwinsSnapshot(t *testing.T, change func(record map[string]any))
 	require.NoError(t, errors.Join(err, os.WriteFile(path, text, 0o600)))
 
 	c.write(5)
-	claimInTurn(t, w, c.BackupURL, "copy")
+	claimInTurn(t, w, c.BackupURL, claimants...)
 	c.restartAgent("")
 	w.eventually("the member serves", func() bool {
+		_, freed = call(m, api.CompareLog, api.CompareLogRequest{VolumeRef: message.VolumeRef{UID: c.id.UID, Volume: c.id.Volume}, End: stored.Applied, Committed: stored.Applied})
 		_, flushed = call(m, api.FlushArchive, c.id)
 		_, backedUp = call(m, api.TakeBackup, api.BackupRequest{Identity: c.id})
-		settled := func(err error) bool { return err == nil || fleet.ReasonOf(err) == fleet.Diverged }
+		settled := func(err error) bool {
+			return err == nil || fleet.ReasonOf(err) == fleet.Diverged || fleet.ReasonOf(err) == fleet.RolledBack
+		}
 		return settled(flushed) && settled(backedUp)
 	})
-	return flushed, backedUp
+	return flushed, backedUp, freed
 }
 
 func TestWithNoArchiveASoundCopyGoesOnFromItsOriginalsSnapshot(t *testing.T) {
-	require.NoError(t, errors.Join(compareWithATwinsSnapshot(t, func(map[string]any) {})))
+	flushed, backedUp, _ := compareWithATwinsSnapshot(t, func(map[string]any) {}, "copy")
+	require.NoError(t, errors.Join(flushed, backedUp))
 }
 
 func TestWithNoArchiveASnapshotShowsWhoseHistoryItHas(t *testing.T) {
-	flushed, backedUp := compareWithATwinsSnapshot(t, func(record map[string]any) {
+	flushed, backedUp, _ := compareWithATwinsSnapshot(t, func(record map[string]any) {
 		require.Contains(t, record, "lastTimed")
 		record["lastTimed"].(map[string]any)["at"] = time.Now()
-	})
+	}, "copy")
 	refused(t, fleet.Diverged, flushed)
 	refused(t, fleet.Diverged, backedUp)
 }
 
+func asOfAnEarlierRelease(record map[string]any) {
+	delete(record, "lastTimed")
+	delete(record, "storedBy")
+}
+
 func TestWithNoArchiveAnEarlierReleasesSnapshotIsNotTakenOnTrust(t *testing.T) {
-	var passed error
-	if errors.Join(compareWithATwinsSnapshot(t, func(record map[string]any) { delete(record, "lastTimed") })) == nil {
-		passed = errors.New("a snapshot that may be of another history was passed")
-	}
-	known.Bug{Name: "an-earlier-releases-snapshot-hides-another-history", Symptom: "was passed"}.Always(t, passed)
+	flushed, backedUp, freed := compareWithATwinsSnapshot(t, asOfAnEarlierRelease, "copy")
+	refused(t, fleet.RolledBack, flushed)
+	refused(t, fleet.RolledBack, backedUp)
+	require.Error(t, freed)
+}
+
+func TestAnEarlierReleasesSnapshotStopsNothingInAStoreThatWasNotTakenOver(t *testing.T) {
+	flushed, backedUp, _ := compareWithATwinsSnapshot(t, asOfAnEarlierRelease, "original")
+	require.NoError(t, errors.Join(flushed, backedUp))
+}
+
+func TestAnInstallationGoesOnFromItsOwnSnapshotThoughThatHasNoTime(t *testing.T) {
+	flushed, backedUp, _ := compareWithATwinsSnapshot(t, func(record map[string]any) { delete(record, "lastTimed") }, "copy", "original")
+	require.NoError(t, errors.Join(flushed, backedUp))
 }

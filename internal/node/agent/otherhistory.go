@@ -159,19 +159,27 @@ func writtenSince(dir string, b fleet.Backup) bool {
 	return b.Applied.Index != 0 && timeOfEntry(dir, b.Applied).Sub(b.At) > clockSkew
 }
 
-// agreesWithSnapshot refuses if a log has another entry where the snapshot of a store that was taken over has its last timed one.
+// agreesWithSnapshot refuses if a store that was taken over ends at another installation's snapshot, unless a log has that one's
+// last timed entry. A term and an index show nothing, so one that names no such entry, as an earlier release's, is refused too.
 func agreesWithSnapshot(ctx context.Context, store *backup.Store, c backup.Cluster, dir string, b fleet.Backup) error {
 	if awaits, err := store.AwaitsAgreement(ctx, c); !awaits {
 		return err
 	}
 	theirs, err := store.LastTimed(ctx, b)
-	if err != nil || theirs.Index == 0 {
+	if err != nil {
 		return err
 	}
-	if own := lastTimed(dir, b.Applied); own.Index != 0 && (own.Index != theirs.Index || !own.At.Equal(theirs.At)) {
-		return otherHistory(fleet.Diverged, c, b.Applied)
+	if own := lastTimed(dir, b.Applied); own.Index != 0 && theirs.Index != 0 {
+		if own.Index != theirs.Index || !own.At.Equal(theirs.At) {
+			return otherHistory(fleet.Diverged, c, b.Applied)
+		}
+		return nil
 	}
-	return nil
+	doubted, err := store.MayEndOtherHistory(ctx, c, b.Applied)
+	if doubted {
+		return otherHistory(fleet.RolledBack, c, b.Applied)
+	}
+	return err
 }
 
 // lastTimed returns a log's last entry that bears a time, among the few that end at a position. Elections and changes of members bear none.
@@ -183,7 +191,7 @@ func lastTimed(dir string, last fleet.Position) (found backup.TimedEntry) {
 	}
 	if log.each(log.Base, last, func(x etcddir.Excerpt) error {
 		for index, at := range x.Times() {
-			if !at.IsZero() {
+			if found = (backup.TimedEntry{}); !at.IsZero() { // no earlier entry can speak for a write that bears none
 				found = backup.TimedEntry{Index: index, At: at}
 			}
 		}

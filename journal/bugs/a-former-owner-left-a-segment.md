@@ -10,7 +10,7 @@
 
 **Not chosen.** Passing over the segment that another installation stored. After a claim back, or a restore of the store's history, that one may be the right one. A note of where the claim found the store's end, which would condemn sound segments whenever a later note failed.
 
-**What remains.** A snapshot that is left in the same way. Its key has no entries to compare, and a sound snapshot of the former owner's may lie past the archive's end, so its writer proves nothing either. Terms would show most cases, but not a copy that has used the same one. `TestNoRestoreBeginsFromASnapshotThatAFormerOwnerLeft` is the expected failure. A segment is also taken while the claimer has stored nothing beside it, which a restore's own flush ends if the cluster has a leader.
+**What remains.** [A snapshot that is left in the same way](a-former-owner-left-a-snapshot.md) took another fix. A segment is still taken while the claimer has stored nothing beside it, which a restore's own flush ends if the cluster has a leader.
 
 **Cost.** One listing for each replay. In a store that was taken over, one more, and a second download of segments that overlap.
 

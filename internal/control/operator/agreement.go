@@ -48,5 +48,5 @@ func (o *Operator) sealedLogAgrees(ctx context.Context, c fleet.Cluster, end fle
 	} else { // a log seldom says that its last entry was committed, but no source can lack one that all have
 		kept = len(c.Members) > 0 && !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return !agrees(m) })
 	}
-	return kept && o.backups.NoteSameHistory(ctx, stored) == nil
+	return kept && o.backups.NoteSameHistory(ctx, stored, end) == nil
 }

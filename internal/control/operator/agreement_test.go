@@ -23,7 +23,7 @@ func TestAFollowerComparesTheStoreForALeaderThatIsTooNew(t *testing.T) {
 			if id.Volume == "a.1" {
 				return none, fleet.Refuse(fleet.RolledBack, "it is too new to compare")
 			} else if agrees && id.Volume == "a.3" {
-				return none, o.backups.NoteSameHistory(ctx, takenCluster)
+				return none, o.backups.NoteSameHistory(ctx, takenCluster, takenEnd)
 			}
 			return none, nil
 		})

@@ -50,7 +50,7 @@ func TestAnOverrideDisownsTheStoresHistoryUnlessThatIsKnownToBeTheClusters(t *te
 				c.LiftBehindStore()
 			}
 			if test.agreed {
-				require.NoError(t, o.backups.NoteSameHistory(ctx, takenCluster))
+				require.NoError(t, o.backups.NoteSameHistory(ctx, takenCluster, takenEnd))
 			}
 			if !test.rebuilt {
 				c.Provisional = &fleet.Provisional{Before: c.State}

@@ -164,6 +164,41 @@ func TestNoRestoreTakesASegmentThatAFormerOwnerLeft(t *testing.T) {
 	require.ErrorContains(t, restore(), "two histories")
 }
 
+func TestNoRestoreTakesASnapshotThatCameAfterTheComparison(t *testing.T) {
+	w := newWorld(t)
+	m := w.newMachine()
+	m.ArchiveEvery = 0
+	claimInTurn(t, w, m.BackupURL, "original", "copy")
+	m.restartAgent("")
+	c := m.create("shop")
+	c.write(5)
+	stored := must(m, api.TakeBackup, api.BackupRequest{Identity: c.id})
+	restore := func() error {
+		req := message.ReconstructRequest{ClusterRef: message.ClusterRef{Cluster: "shop", UID: c.id.UID}, As: "other", Through: stored.Applied}
+		_, err := call(m, api.Reconstruct, req)
+		return err
+	}
+	require.NoError(t, restore())
+
+	editRecord(t, c.BackupURL, stored, func(record map[string]any) {
+		record["storedBy"], record["at"] = "owner-original", time.Now().Add(-time.Hour)
+	})
+	require.ErrorContains(t, restore(), "may be of another history")
+}
+
+func editRecord(t *testing.T, store string, of fleet.Backup, change func(record map[string]any)) {
+	path := filepath.Join(store, of.Key+".v1.json")
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var record map[string]any
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	require.NoError(t, decoder.Decode(&record))
+	change(record)
+	text, err = json.Marshal(record)
+	require.NoError(t, errors.Join(err, os.WriteFile(path, text, 0o600)))
+}
+
 // compareWithATwinsSnapshot has a member that archives nothing compare its log with its original's snapshot. That ends at
 // an entry of the log's term and index, and is younger. change edits the snapshot's record. freed is the answer that would end a block.
 func compareWithATwinsSnapshot(t *testing.T, change func(record map[string]any), claimants ...string) (flushed, backedUp, freed error) {
@@ -175,16 +210,7 @@ func compareWithATwinsSnapshot(t *testing.T, change func(record map[string]any),
 	c := m.create("shop")
 	c.write(5)
 	stored := must(m, api.TakeBackup, api.BackupRequest{Identity: c.id})
-	path := filepath.Join(c.BackupURL, stored.Key+".v1.json")
-	text, err := os.ReadFile(path)
-	require.NoError(t, err)
-	var record map[string]any
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.UseNumber()
-	require.NoError(t, decoder.Decode(&record))
-	change(record)
-	text, err = json.Marshal(record)
-	require.NoError(t, errors.Join(err, os.WriteFile(path, text, 0o600)))
+	editRecord(t, c.BackupURL, stored, change)
 
 	c.write(5)
 	claimInTurn(t, w, c.BackupURL, claimants...)

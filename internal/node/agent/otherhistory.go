@@ -57,7 +57,7 @@ func readStoreEnd(ctx context.Context, store *backup.Store, c backup.Cluster, di
 	if fleet.ReasonOf(err) == fleet.Diverged {
 		_ = store.NoteOtherHistory(ctx, c, end.newest()) // or in the next round
 	} else if err == nil {
-		_ = store.NoteSameHistory(ctx, c) // or before the next snapshot
+		err = store.NoteSameHistory(ctx, c, end.newest()) // before anything is added, so that it shows what came later
 	}
 	return end, err
 }

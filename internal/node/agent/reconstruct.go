@@ -126,14 +126,16 @@ func (a *agent) fetchOrigin(ctx context.Context, id fleet.Identity, scratch stri
 			return err
 		}
 	}
-	if !t.Origin.FromArchive() {
+	cluster := backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}
+	if !t.Origin.FromArchive() && !cluster.Holds(base) {
 		return nil
 	}
 	store, err := a.archiveStore()
 	if err != nil {
 		return err
+	} else if !t.Origin.FromArchive() {
+		return store.CheckRivals(ctx, cluster, backup.Chain{Base: base})
 	}
-	cluster := backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}
 	chain, err := store.ChainFrom(ctx, cluster, base)
 	if err != nil {
 		return err

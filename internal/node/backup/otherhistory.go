@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"time"
 
 	"requorum/internal/core/fleet"
 )
@@ -81,8 +82,7 @@ func (s *Store) storedHere(ctx context.Context, c Cluster, end fleet.Position) b
 	}
 	own := s.writersMark(ctx)
 	if base.Applied == end {
-		var stored record
-		if text, err := s.readAll(ctx, base.Key+recordSuffix); err != nil || json.Unmarshal(text, &stored) != nil || stored.StoredBy != own {
+		if stored, err := s.recordOf(ctx, base); err != nil || stored.StoredBy != own {
 			return false
 		}
 	}
@@ -108,14 +108,27 @@ func (s *Store) NeverDoubted(ctx context.Context, c Cluster) bool {
 	return unlisted == nil && err == nil && len(noted) == 0 && !awaits
 }
 
-// NoteSameHistory says that the running cluster goes on from what the store has, if that is yet to be said.
-func (s *Store) NoteSameHistory(ctx context.Context, c Cluster) error {
+// NoteSameHistory says that the running cluster goes on from the store's last entry, if that is yet to be said.
+func (s *Store) NoteSameHistory(ctx context.Context, c Cluster, end fleet.Position) error {
 	key, err := s.missingAgreement(ctx, c)
 	if key == "" {
 		return err
 	}
-	return s.writeIfMarked(ctx, key, []byte("That installation's cluster went on from what the store had when it was taken over.\n"))
+	takeover, err := time.Parse(claimName, key[len(key)-len(claimName):])
+	if err != nil {
+		return err
+	}
+	text, err := json.Marshal(agreement{By: s.writersMark(ctx), Takeover: takeover, End: end})
+	if err != nil {
+		return err
+	}
+	if err := s.writeIfMarked(ctx, key, text); err != nil {
+		return err
+	}
+	return s.keepIfOwner(ctx, key)
 }
+
+const agreesInfix = ".agrees-"
 
 // missingAgreement returns the key of that note, if the store was taken over and lacks it. The key names the
 // installation, since the former owner can still write for a minute.
@@ -127,7 +140,7 @@ func (s *Store) missingAgreement(ctx context.Context, c Cluster) (string, error)
 	if takeover == "" {
 		return "", err
 	}
-	key := c.keyWith(".agrees-" + url.PathEscape(s.writer.installation(ctx)) + "-" + takeover)
+	key := c.keyWith(agreesInfix + url.PathEscape(s.writer.installation(ctx)) + "-" + takeover)
 	if noted, err := s.objects(ctx, key); err != nil || len(noted) > 0 {
 		return "", err
 	}

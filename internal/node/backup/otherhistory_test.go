@@ -38,9 +38,9 @@ func TestWhatAFormerOwnerStoredIsInDoubt(t *testing.T) {
 	theirs := archive(t, original, "u", at(0, 0), at(1, 9), 5)
 	require.NoError(t, copied.Claim(ctx, "the original is gone"))
 	original.writer.ownedAt = original.writer.ownedAt.Add(60 * ownerTrusted) // it has yet to notice
-	require.NoError(t, original.NoteSameHistory(ctx, Cluster{"shop", "u"}))
+	require.NoError(t, original.NoteSameHistory(ctx, Cluster{"shop", "u"}, fleet.Position{}))
 	require.True(t, doubts(t, copied, theirs.Last))
-	require.NoError(t, copied.NoteSameHistory(ctx, Cluster{"shop", "u"}))
+	require.NoError(t, copied.NoteSameHistory(ctx, Cluster{"shop", "u"}, fleet.Position{}))
 	require.False(t, doubts(t, copied, theirs.Last))
 }
 

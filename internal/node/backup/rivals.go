@@ -14,14 +14,24 @@ import (
 // A former owner takes back what it stores after a claim, unless it dies first or is of an earlier release. Its segment
 // then goes on from the same entry as one of the claimer's, and only their contents tell them from a mere repetition.
 
-// CheckRivals refuses if the store was taken over, and a segment has other entries than one of the chain's that it could replace.
+// CheckRivals refuses if the store was taken over, and a segment has other entries than one of the chain's that it could
+// replace, or the chain's base may be a former owner's.
 func (s *Store) CheckRivals(ctx context.Context, c Cluster, chain Chain) error {
-	if s.writer == nil || len(chain.Segments) == 0 {
+	fromSnapshot := c.Holds(chain.Base) && !IsBeginning(chain.Base)
+	if fromSnapshot {
+		if err := s.checkBase(ctx, c, chain.Base); err != nil {
+			return err
+		}
+	}
+	if s.writer == nil || len(chain.Segments) == 0 && !fromSnapshot {
 		return nil
 	} else if takenOver, err := s.WasTakenOver(ctx); !takenOver {
 		return err
 	}
 	all, _, err := s.segments(ctx, c, chain.Base.Applied)
+	if err == nil && fromSnapshot {
+		err = s.checkTerm(ctx, c, chain.Base, all)
+	}
 	if err != nil {
 		return err
 	}
@@ -71,12 +81,12 @@ func (s *Store) checkSame(ctx context.Context, c Cluster, taken, other Segment) 
 		return nil
 	}
 	return fleet.Refuse(fleet.Diverged, "the store has two histories of %s after entry %d, as when its former owner wrote after a claim: %s stored %s, and %s stored %s. Move the former owner's out of the store",
-		c.Name, after, ours.writer(), taken.key(c), theirs.writer(), other.key(c))
+		c.Name, after, writerOf(ours.StoredBy), taken.key(c), writerOf(theirs.StoredBy), other.key(c))
 }
 
-func (c Contents) writer() string {
-	if c.StoredBy == "" {
+func writerOf(mark string) string {
+	if mark == "" {
 		return "an earlier release"
 	}
-	return "installation " + strconv.Quote(strings.TrimPrefix(c.StoredBy, ownerPrefix))
+	return "installation " + strconv.Quote(strings.TrimPrefix(mark, ownerPrefix))
 }

@@ -1,14 +1,14 @@
 package backup
 
 import (
-	"errors"
+	"bytes"
+	"encoding/json"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
 	"requorum/internal/node/walfile"
 )
 
@@ -66,18 +66,65 @@ func TestAChainIsRefusedIfAFormerOwnerLeftOtherEntries(t *testing.T) {
 	}
 }
 
-func TestNoRestoreBeginsFromASnapshotThatAFormerOwnerLeft(t *testing.T) {
-	s, former := takenOver(t)
+// checkFrom returns what a restore that begins from a snapshot is told.
+func checkFrom(t *testing.T, s *Store, base fleet.Backup) error {
 	c := Cluster{"shop", "u"}
-	putEntries(t, s, at(1, 10), at(2, 20), 11, "ours")
-	theirs := putAt(t, former, c, 1, 15, nil)
-	history, err := s.History(t.Context(), c)
+	chain, err := s.ChainFrom(t.Context(), c, base)
 	require.NoError(t, err)
-	var result error
-	for _, chain := range history {
-		if chain.Base.Key == theirs.Key && s.CheckRivals(t.Context(), c, chain) == nil {
-			result = errors.New("the former owner's snapshot is offered")
-		}
+	return s.CheckRivals(t.Context(), c, chain)
+}
+
+func TestNoRestoreBeginsFromASnapshotThatAFormerOwnerLeft(t *testing.T) {
+	for name, test := range map[string]struct {
+		archived, left fleet.Position
+		agreed         bool
+		writer         string
+	}{
+		"of another term, with no agreement": {archived: at(2, 20), left: at(1, 15)},
+		"of the same term":                   {archived: at(1, 20), left: at(1, 15), agreed: true},
+		"past the archive":                   {archived: at(1, 20), left: at(1, 25), agreed: true},
+		"with no archive":                    {left: at(1, 15), agreed: true},
+		"by one that died":                   {archived: at(1, 20), left: at(1, 15), agreed: true, writer: ownerPrefix + "original"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, former := takenOver(t)
+			c := Cluster{"shop", "u"}
+			compared := listed(t, s, c)[0]
+			if test.agreed {
+				require.NoError(t, s.NoteSameHistory(t.Context(), c, compared.Applied))
+			}
+			if test.archived.Index != 0 {
+				putEntries(t, s, at(1, 10), test.archived, 11, "ours")
+			}
+			theirs := putAt(t, former, c, test.left.Term, test.left.Index, nil)
+			text, err := json.Marshal(record{Backup: theirs, StoredBy: test.writer})
+			require.NoError(t, err)
+			require.NoError(t, former.write(t.Context(), theirs.Key+recordSuffix, text))
+
+			err = checkFrom(t, s, theirs)
+			require.Equal(t, fleet.Diverged, fleet.ReasonOf(err))
+			require.ErrorContains(t, err, theirs.Key)
+			require.NoError(t, checkFrom(t, s, compared))
+			require.NoError(t, checkFrom(t, s, putAt(t, s, c, max(1, test.archived.Term), 18, nil)), "the claimer's own")
+		})
 	}
-	known.Bug{Name: "a-former-owner-leaves-a-snapshot", Symptom: "snapshot is offered"}.Always(t, result)
+}
+
+func TestASnapshotThatNoFormerOwnerCanHaveLeftIsRestored(t *testing.T) {
+	s, unmarked := takenOver(t)
+	c := Cluster{"shop", "u"}
+	require.NoError(t, unmarked.write(t.Context(), c.keyWith(agreesInfix+"first-20200101T000000.000000000Z.txt"), []byte("An earlier release wrote a sentence.\n")))
+	require.NoError(t, s.NoteSameHistory(t.Context(), c, at(1, 10)))
+	require.NoError(t, checkFrom(t, s, putAt(t, unmarked, c, 1, 5, nil)), "it is from before the compared entry")
+
+	later, err := unmarked.put(t.Context(), c, record{Backup: fleet.Backup{Applied: at(1, 12), At: time.Now().Add(lateSnapshots).UTC()}}, bytes.NewReader(nil))
+	require.NoError(t, err)
+	require.NoError(t, checkFrom(t, s, later), "an agent of an earlier release took it for the claimer")
+
+	left := putAt(t, unmarked, c, 1, 15, nil)
+	original := openAs(t, s.dir, "fleet", "original")
+	require.NoError(t, original.Claim(t.Context(), "the copy is given up"))
+	require.NoError(t, original.NoteSameHistory(t.Context(), c, left.Applied))
+	require.NoError(t, checkFrom(t, original, left), "its writer has claimed the store back, and compared it")
+	require.NoError(t, checkFrom(t, original, putAt(t, original, c, 1, 20, nil)))
 }

@@ -20,10 +20,14 @@ func (s *Store) TimeEntriesBy(find func(fleet.Position) TimedEntry) { s.lastTime
 
 // LastTimed returns what a snapshot was stored with. It is zero for one of an earlier release.
 func (s *Store) LastTimed(ctx context.Context, b fleet.Backup) (TimedEntry, error) {
-	var stored record
+	stored, err := s.recordOf(ctx, b)
+	return stored.LastTimed, err
+}
+
+func (s *Store) recordOf(ctx context.Context, b fleet.Backup) (stored record, _ error) {
 	text, err := s.readAll(ctx, b.Key+recordSuffix)
 	if err == nil {
 		err = json.Unmarshal(text, &stored)
 	}
-	return stored.LastTimed, err
+	return stored, err
 }

@@ -28,6 +28,7 @@ var (
 	errNotServing   = errors.New("it is being recovered, or waits for a person")
 	errLeaderless   = errors.New("no member answers as its leader")
 	errPausedBehind = errors.New("it lacks writes that the store has, and serves until its pause ends")
+	errUncompared   = errors.New("its leader's agent has not compared it, and may need an upgrade")
 	errUndoubted    = errors.New("the store has no last entry that may be another installation's")
 	errUnowned      = errors.New("the store does not show this installation as its owner")
 )

@@ -48,7 +48,7 @@ func (o *Operator) claimStore(ctx context.Context, reason string) (none rpc.None
 
 // compareAllWithStore names the clusters that it could not compare with what another installation stored, and shuts them.
 func (o *Operator) compareAllWithStore(ctx context.Context, patience time.Duration) error {
-	if _, err := within(ctx, claimPatience, func(ctx context.Context) (rpc.None, error) { return rpc.None{}, o.awaitRecords(ctx) }); err != nil {
+	if err := o.awaitRecords(ctx); err != nil {
 		return fmt.Errorf("no cluster was compared, since the ledger does not answer: %w", err)
 	}
 	var names []fleet.ClusterName
@@ -72,17 +72,23 @@ func (o *Operator) compareAllWithStore(ctx context.Context, patience time.Durati
 	}
 }
 
-// awaitRecords does not wait if no other installation has had the store.
+// awaitRecords returns once the cache has every cluster's record. It does not wait if no other installation has had the store.
 func (o *Operator) awaitRecords(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, claimPatience)
+	defer cancel()
 	if takenOver, err := o.backups.WasTakenOver(ctx); !takenOver && err == nil {
 		return nil
 	}
-	select {
-	case <-o.store.Ready():
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	for ; ctx.Err() == nil; time.Sleep(claimRetry) {
+		select {
+		case <-o.store.Ready():
+			if o.store.Sync(ctx) == nil {
+				return nil
+			}
+		case <-ctx.Done():
+		}
 	}
+	return ctx.Err()
 }
 
 func describeMissed(names []fleet.ClusterName, missed map[fleet.ClusterName]error) error {
@@ -101,14 +107,44 @@ func describeMissed(names []fleet.ClusterName, missed map[fleet.ClusterName]erro
 func (o *Operator) compareClaimed(ctx context.Context, name fleet.ClusterName) error {
 	err := o.compareOneWithStore(ctx, name)
 	r, _ := o.store.Cached(name)
-	switch {
-	case errors.Is(err, errPausedBehind):
+	if errors.Is(err, errPausedBehind) {
 		return o.shut(ctx, r.Cluster, func(context.Context, backup.Cluster, fleet.Position) (bool, error) { return true, nil })
-	case err == nil:
-		return o.sealIfPaused(ctx, r.Cluster)
 	}
-	if awaits, unread := o.backups.AwaitsAgreement(ctx, backup.Cluster{Name: name, UID: r.UID}); !awaits && unread == nil {
+	if !r.BehindStore() {
+		if awaits, unread := o.backups.AwaitsAgreement(ctx, backup.Cluster{Name: name, UID: r.UID}); !awaits && unread == nil {
+			return nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return o.expectSealedOrAgreed(ctx, name)
+}
+
+// expectSealedOrAgreed fails while a cluster may serve without the store's last entry. A block stops no member
+// until its agent hears of it, and a flush can succeed and compare nothing.
+func (o *Operator) expectSealedOrAgreed(ctx context.Context, name fleet.ClusterName) error {
+	ctx, cancel := context.WithTimeout(ctx, 4*archiveTimeout)
+	defer cancel()
+	r, err := o.store.Get(ctx, name)
+	switch {
+	case fleet.ReasonOf(err) == fleet.NotFound:
 		return nil
+	case err != nil || r.Deleting || r.Inherited:
+		return err
+	case r.BehindStore() && r.Override != nil:
+		return errNotServing
+	case r.BehindStore():
+		return o.sealBlocked(ctx, r.Cluster, func(m fleet.Member) bool { return m.Machine != "" })
+	}
+	stored := backup.Cluster{Name: name, UID: r.UID}
+	end, err := o.backups.End(ctx, stored)
+	if err != nil || end.Index == 0 || end.Term.Generation() > plan.LastStoredGeneration {
+		return err
+	}
+	doubted, err := o.backups.MayEndOtherHistory(ctx, stored, end)
+	if doubted {
+		return errUncompared
 	}
 	return err
 }
@@ -155,15 +191,19 @@ func (o *Operator) sealSomeIfPaused(ctx context.Context, c fleet.Cluster, wanted
 	if err != nil || !r.BehindStore() || r.Override != nil {
 		return err
 	}
+	return o.sealBlocked(ctx, r.Cluster, wanted)
+}
+
+func (o *Operator) sealBlocked(ctx context.Context, c fleet.Cluster, wanted func(fleet.Member) bool) error {
 	var all errgroup.Group
-	for _, m := range r.Members {
+	for _, m := range c.Members {
 		if !wanted(m) {
 			continue
 		}
 		all.Go(func() error {
-			seal := message.TestifyRequest{VolumeRef: message.VolumeRef{UID: r.UID, Volume: m.Volume}, Seal: r.Generation}
+			seal := message.TestifyRequest{VolumeRef: message.VolumeRef{UID: c.UID, Volume: m.Volume}, Seal: c.Generation}
 			if _, err := ask(ctx, archiveTimeout, api.Testify, o.Agents, o.hints.machine(m.Machine).Agent, seal); err != nil {
-				return fmt.Errorf("it is blocked and paused, and %s could not be sealed: %w", m.Volume, err)
+				return fmt.Errorf("it is blocked, and may still serve, since %s could not be sealed: %w", m.Volume, err)
 			}
 			return nil
 		})

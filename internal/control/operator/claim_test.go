@@ -111,8 +111,53 @@ func TestAClaimAsksAgainUntilItHasAnAnswer(t *testing.T) {
 		}
 		return none, fleet.Refuse(fleet.Diverged, "it has another entry")
 	})
+	api.Testify.Handle(o.mux, func(context.Context, message.TestifyRequest) (none fleet.Testimony, _ error) { return none, nil })
 	require.NoError(t, o.compareAllWithStore(t.Context(), time.Hour))
 	require.True(t, o.bed.Record("a").BehindStore())
+}
+
+func TestAClaimFailsWhileABlockedClusterMayStillServe(t *testing.T) {
+	t.Parallel()
+	o := takeOver(t)
+	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (message.MemberState, error) {
+		return message.MemberState{Proved: true, Term: takenEnd.Term, Commit: takenEnd.Index - 1}, nil
+	})
+	var answers atomic.Bool
+	api.Testify.Handle(o.mux, func(_ context.Context, req message.TestifyRequest) (none fleet.Testimony, _ error) {
+		if !answers.Load() || req.Seal != 1 {
+			return none, errors.New("its agent is down")
+		}
+		return none, nil
+	})
+	for _, claim := range []string{"the one that blocks it", "the next"} {
+		require.ErrorContains(t, o.compareAllWithStore(t.Context(), 0), "could not be sealed", claim)
+		require.True(t, o.bed.Record("a").BehindStore())
+	}
+	answers.Store(true)
+	require.NoError(t, o.compareAllWithStore(t.Context(), 0))
+
+	require.NoError(t, o.change(t.Context(), func(c *fleet.Cluster) { c.Override = new(fleet.Override) }))
+	require.ErrorIs(t, o.compareAllWithStore(t.Context(), 0), errNotServing, "the choice has yet to be carried out")
+}
+
+func TestAClaimTakesNoFlushForAComparison(t *testing.T) {
+	t.Parallel()
+	for _, compares := range []bool{true, false} {
+		o := takeOver(t)
+		api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (message.MemberState, error) { return takenLeader, nil })
+		api.FlushArchive.Handle(o.mux, func(ctx context.Context, _ fleet.Identity) (none rpc.None, _ error) {
+			if compares {
+				return none, o.backups.NoteSameHistory(ctx, takenCluster, takenEnd)
+			}
+			return none, nil
+		})
+		if err := o.compareAllWithStore(t.Context(), 0); compares {
+			require.NoError(t, err)
+		} else {
+			require.ErrorIs(t, err, errUncompared)
+		}
+		require.Equal(t, !compares, o.bed.Record("a").BehindStore())
+	}
 }
 
 func TestAClaimShutsAClusterThatItCannotCompare(t *testing.T) {

@@ -18,4 +18,6 @@ These options were weighed, and none was built:
 | Open none of them | That release's backups must still restore |
 | List their headers in the ledger at the upgrade | It reads every object of the store, and comes too late for a fleet that ran ddde32ba. A lost site has no ledger |
 
+No check of the store can mend it. After an agent has moved such a segment and made its key fit, the store is byte for byte one that its own cluster could have written. The operator must open the one, so it opens the other. Only a list from before the move tells them apart, which is the last option.
+
 Each machine of that release had the whole key, so only machines that joined later gain anything. It ends when those backups expire.

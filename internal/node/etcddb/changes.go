@@ -26,7 +26,7 @@ type Since struct {
 	Leases map[int64]int64
 }
 
-// ChangesSince emits requests that give an earlier copy a snapshot's keys, revisions and leases.
+// ChangesSince emits requests that give an earlier copy a snapshot's keys, revisions and leases, and turn auth on if it has that.
 // It refuses with fleet.Diverged if no requests can.
 func ChangesSince(path string, since Since, emit func(*pb.InternalRaftRequest) error) error {
 	return boltfile.View(path, func(f *boltfile.File) error {
@@ -45,6 +45,16 @@ func ChangesSince(path string, since Since, emit func(*pb.InternalRaftRequest) e
 		}
 		c := changes{path: path, emit: emit, users: since.Users, has: map[int64]int64{}}
 		maps.Copy(c.has, since.Leases)
+		// That alone does not raise the users' revision. It changes nothing in a copy that has it on.
+		err = f.Ascend(buckets[schema.Auth.String()], nil, func(key, value []byte) error {
+			if bytes.Equal(key, schema.AuthEnabledKeyName) && bytes.Equal(value, []byte{1}) {
+				c.request(&pb.InternalRaftRequest{AuthEnable: new(pb.AuthEnableRequest)})
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
 		for _, id := range slices.Sorted(maps.Keys(now.Leases)) {
 			if ttl, has := c.has[id]; has && ttl < now.Leases[id] {
 				return fleet.Refuse(fleet.Diverged, "the copy fell behind the old cluster's log, and has the lease %x with a shorter TTL", id)

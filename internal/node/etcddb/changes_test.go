@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 
 	"requorum/internal/core/fleet"
@@ -41,4 +42,25 @@ func TestALargeDeletionIsSentAsRangesThatSpareOtherKeys(t *testing.T) {
 	}))
 	require.Equal(t, 4, len(ranges))
 	require.Equal(t, []string{string(key(0)), string(key(999)) + "\x00", string(key(1001)), string(key(1998)) + "\x00"}, ranges)
+}
+
+func TestACopyThatFellBehindLearnsThatAuthIsOn(t *testing.T) {
+	for _, enabled := range []bool{false, true} {
+		path := filepath.Join(t.TempDir(), "db")
+		be := backend.NewDefaultBackend(zap.NewNop(), path)
+		users := schema.NewAuthBackend(zap.NewNop(), be)
+		users.CreateAuthBuckets()
+		tx := users.BatchTx()
+		tx.Lock()
+		tx.UnsafeSaveAuthEnabled(enabled)
+		tx.Unlock()
+		require.NoError(t, be.Close())
+
+		var told bool
+		require.NoError(t, ChangesSince(path, Since{Revision: 1}, func(r *pb.InternalRaftRequest) error {
+			told = told || r.AuthEnable != nil
+			return nil
+		}))
+		require.Equal(t, enabled, told)
+	}
 }

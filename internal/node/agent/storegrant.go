@@ -15,6 +15,8 @@ import (
 	"requorum/internal/durable"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/leasing"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 // grantFresh is how long a change of the backup key may go unseen by the archive.
@@ -37,6 +39,8 @@ type storeGrant struct {
 	mu    sync.Mutex
 	grant message.StoreGrant
 	asked time.Time
+	// unanswered is set if it has no installation's name because no operator answered.
+	unanswered bool
 }
 
 // savedGrant counts only where it was saved. In a copy of the disk, it would let a copy of the fleet write as the original.
@@ -80,11 +84,12 @@ func (g *storeGrant) expire() {
 func (g *storeGrant) Grant(ctx context.Context) message.StoreGrant {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if time.Since(g.asked) < grantFresh {
+	theyAreBack := g.unanswered && rpc.Caller(ctx).Role == pki.Operator
+	if time.Since(g.asked) < grantFresh && !theyAreBack {
 		return g.grant
 	}
 	grant, err := g.StoreGrant(ctx)
-	g.asked = time.Now()
+	g.asked, g.unanswered = time.Now(), err != nil && g.grant.Installation == ""
 	if err != nil {
 		return g.grant
 	}

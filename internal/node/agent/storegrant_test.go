@@ -1,13 +1,22 @@
 package agent
 
 import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
 	"os"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/message"
 	"requorum/internal/node/leasing"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 func TestTheStoresGrantOutlastsARestartAndIsVoidInACopyOfTheDisk(t *testing.T) {
@@ -18,4 +27,48 @@ func TestTheStoresGrantOutlastsARestartAndIsVoidInACopyOfTheDisk(t *testing.T) {
 	require.Equal(t, g.grant, loadStoreGrant(dir, away).grant)
 	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
 	require.Equal(t, message.StoreGrant{Recipient: "age1"}, loadStoreGrant(copied, away).grant)
+}
+
+func TestAnOperatorsCallGetsTheGrantThatNoneWasThereToGive(t *testing.T) {
+	authority, err := pki.CreateAuthority(t.TempDir())
+	require.NoError(t, err)
+	issue := func(role pki.Role) *pki.Credentials {
+		dir := pki.Dir(t.TempDir())
+		require.NoError(t, authority.Issue(dir, pki.Identity{Role: role, Name: "m"}, "127.0.0.1"))
+		creds, err := pki.Load(dir)
+		require.NoError(t, err)
+		return creds
+	}
+	operator, agent := issue(pki.Operator), issue(pki.Agent)
+	serve := func(creds *pki.Credentials, mux *http.ServeMux) string {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		go func() { _ = rpc.Serve(t.Context(), l, creds, mux) }() // a failure fails every call
+		return l.Addr().String()
+	}
+	var back atomic.Bool
+	operators, agents := http.NewServeMux(), http.NewServeMux()
+	api.AskStoreGrant.Handle(operators, func(context.Context, rpc.None) (message.StoreGrant, error) {
+		if !back.Load() {
+			return message.StoreGrant{}, errors.New("it is away")
+		}
+		return message.StoreGrant{Installation: "here"}, nil
+	})
+	g := loadStoreGrant(t.TempDir(), leasing.NewOperators("m", rpc.NewClient(agent, pki.Operator), []string{serve(operator, operators)}))
+	require.Zero(t, g.Grant(t.Context()))
+	back.Store(true)
+
+	var granted atomic.Bool
+	api.AskReport.Handle(agents, func(ctx context.Context, _ rpc.None) (api.Report, error) {
+		g.mu.Lock()
+		g.asked = time.Now() // as if the failure had just been
+		g.mu.Unlock()
+		granted.Store(g.Grant(ctx).Installation == "here")
+		return api.Report{}, nil
+	})
+	address, client := serve(agent, agents), rpc.NewClient(operator, pki.Agent)
+	require.Eventually(t, func() bool { // on a busy host the agent's question can time out
+		_, err := api.AskReport.Call(t.Context(), client, address, rpc.None{})
+		return err == nil && granted.Load()
+	}, time.Minute, 10*time.Millisecond)
 }

@@ -78,7 +78,8 @@ func deleteCommand(g *globals) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "delete CLUSTER --destroy-data", Short: "Delete a cluster and its volumes",
 		Long: "Take a last backup, stop the cluster's members, store their last writes, and destroy its volumes and its records. A cluster\n" +
-			"that is blocked has no last backup. Its backups and its archived log stay in the store until `requorum erase`.",
+			"that is blocked has no last backup, and needs --no-backup if the store may lack its last writes. Its backups and its\n" +
+			"archived log stay in the store until `requorum erase`.",
 		Example: "  requorum delete shop-12 --destroy-data",
 		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {

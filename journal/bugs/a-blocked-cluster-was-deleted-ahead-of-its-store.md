@@ -12,6 +12,18 @@
 
 **Cost.** Such a cluster can't be deleted while the store is down, but with `--no-backup` from this release's command. An adoption's copy that is blocked waits too.
 
-**What remains.** A plan that names no survivor's entry, as in a dispute or after a rebuild that read too little, has only the background's tries. Nothing there tells a copy that is lost from one that is slow, so a cluster with no data left would be refused too. `delete` says that it took no last backup.
+**Test.** `admin` `TestABlockedClusterIsNotDeletedAheadOfItsStore`. The case also passed twice on real processes, but a stall can take the survivor out of the plan, so that is no test.
 
-**Tests.** `admin` `TestABlockedClusterIsNotDeletedAheadOfItsStore`. The case also passed twice on real processes, but a stall can take the survivor out of the plan, so that is no test. `operator` `TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor` is the expected failure.
+## The rest of it
+
+**How it showed.** That fix checked nothing if the plan named no survivor's entry, as in a dispute or after a rebuild that read too little. Even with a survivor it ignored the silent copies, and the survivor's entries past the last one known to be committed. Either may hold acknowledged writes. An unproved cluster with two silent volumes was deleted with exit 0.
+
+**Fix.** One rule for every blocked cluster. The operator takes a look, and archives what is known to be committed. It then refuses unless each copy was read, is empty or is gone, and the store can restore the last entry of any. An unproved record passes only if the rebuild read everything. The first fix had stopped for fear of refusing a cluster with no data left, but the scheduler does say which volumes are gone.
+
+**Not checked.** A cluster that never opened and an inherited record have no data. An aborted adoption's copy has only the old cluster's writes, so it no longer waits for the store. If the store shows a finished deletion, its history has ended. The Kubernetes controller already insisted on a last backup.
+
+**Cost.** Most blocked clusters now need `--no-backup`, or an override first: a leader that loses its followers usually appends an entry that it can't commit. Commands of earlier releases don't pass that flag on with a first order, and the HTTP API has none, so those need this release's command.
+
+**What remains.** A cluster that opens in the moment between the command's reading of its record and the order is deleted with no last backup. The operator can't tell that order from an earlier command's `--no-backup`.
+
+**Tests.** `operator` `TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor`, which was the expected failure; `plan` `TestABlockedClusterMayHoldWritesInAnyCopyThatIsNotGoneOrEmpty`; `admin` `TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore`; `acceptance` `TestAnUnprovedClustersLastWritesAreArchived` and `TestABlockedClusterWithNoCopyLeftIsDeleted`. `TestDeletingARevivedClusterSparesItsUnreadNamesake` deletes a cluster whose volumes are all silent, and now adds `--no-backup`.

@@ -160,4 +160,21 @@ func TestAnUnprovedClustersLastWritesAreArchived(t *testing.T) {
 	})
 	awaitRestored()
 	require.NotNil(t, report[access.Explanation](t, u, "explain", "shop").Record.Unproved)
+
+	u.eventually(func(t *assert.CollectT) {
+		require.False(t, report[access.Explanation](t, u, "explain", "shop").Record.MayBeDeletedBefore(), "the store has yet to be read")
+	})
+	out, _ := u.try("delete", "shop", "--destroy-data")
+	u.eventually(func(t *assert.CollectT) { // if a reading of the store has failed since, the deletion waits instead
+		record := report[access.Explanation](t, u, "explain", "shop").Record
+		require.True(t, !record.Deleting || record.OwesLastWrites(), "its silent volumes may have later writes: %s", out)
+	})
+}
+
+func TestABlockedClusterWithNoCopyLeftIsDeleted(t *testing.T) {
+	t.Parallel()
+	u := up(t, "mirror: none\n"+shopFleet)
+	u.loseEveryVolume()
+	u.await(message.Blocked, 1)
+	u.eventually(func(t *assert.CollectT) { u.mustRun(t, "delete", "shop", "--destroy-data") })
 }

@@ -54,10 +54,9 @@ func (s *Server) CreateAdoptee(ctx context.Context, uid fleet.ClusterUID, spec f
 	return s.create(ctx, order, c)
 }
 
-// DiscardAdoptee deletes the copy that an adoption has left.
+// DiscardAdoptee deletes the copy that an adoption has left. It does not wait for the store, since the old cluster has every write.
 func (s *Server) DiscardAdoptee(ctx context.Context, name fleet.ClusterName, uid fleet.ClusterUID) error {
-	_, err := s.delete(ctx, api.DeleteRequest{Cluster: name, UID: uid})
-	return err
+	return s.recordDeletion(ctx, api.DeleteRequest{Cluster: name, UID: uid}, false)
 }
 
 // assessToRewind is the first look for an order that may take a cluster back in time. A database from before

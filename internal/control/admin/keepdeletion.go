@@ -30,7 +30,7 @@ func (s *Server) keepDeletion(ctx context.Context, name fleet.ClusterName, uid f
 	return nil
 }
 
-// checkLastWrites refuses a deletion that has no last backup, if it could destroy committed writes that the store lacks.
+// checkLastWrites refuses a deletion that has no last backup, if it could destroy acknowledged writes that the store lacks.
 func (s *Server) checkLastWrites(ctx context.Context, req api.DeleteRequest) error {
 	r, err := s.Store.Get(ctx, req.Cluster)
 	switch {
@@ -40,14 +40,14 @@ func (s *Server) checkLastWrites(ctx context.Context, req api.DeleteRequest) err
 		return err
 	case r.MayHaveOwedLastWrites():
 		return s.checkOperators(ctx, req.Cluster)
-	case s.ArchiveGuaranteed == nil:
+	case s.ArchiveAll == nil:
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	if err := s.ArchiveGuaranteed(ctx, r.Cluster); err != nil {
-		return fleet.Refuse(fleet.OutOfReach, "%s was not deleted, since the backup store may lack its last writes: "+
-			"run this again when they can be stored, or add --no-backup (%v)", req.Cluster, err)
+	if err := s.ArchiveAll(ctx, r.Cluster); err != nil {
+		return fleet.Refuse(fleet.OutOfReach, "%s was not deleted, since the backup store may lack its last writes: %v. "+
+			"To go on without them, run `requorum delete %[1]s --destroy-data --no-backup`, with the command of the operators' release", req.Cluster, err)
 	}
 	return nil
 }

@@ -72,7 +72,7 @@ func TestALateUploadOfAnEarlierSpecUndoesNoDeletion(t *testing.T) {
 
 func TestABlockedClusterIsNotDeletedAheadOfItsStore(t *testing.T) {
 	bed := admintest.Start(t)
-	bed.Server.ArchiveGuaranteed = func(context.Context, fleet.Cluster) error { return errors.New("the store is down") }
+	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) error { return errors.New("the store is down") }
 	bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
 	order := api.DeleteRequest{Cluster: "billing", UID: bed.Record("billing").UID}
 	require.Equal(t, fleet.OutOfReach, reasonOf(call(t, bed, pki.Admin, api.Delete, order)))
@@ -96,4 +96,12 @@ func TestARepeatedDeletionOwesNothingThatTheFirstHasStored(t *testing.T) {
 		result = errors.New("it waits for a majority of the volumes again")
 	}
 	known.Bug{Name: "a-half-done-deletion-waits-after-a-rebuild", Symptom: "waits for a majority"}.Always(t, result)
+}
+
+func TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) error { return errors.New("its volumes can't be read") }
+	bed.Add(blockedBilling())
+	require.NoError(t, bed.Server.DiscardAdoptee(t.Context(), "billing", bed.Record("billing").UID))
+	require.True(t, bed.Record("billing").Deleting)
 }

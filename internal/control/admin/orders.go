@@ -123,7 +123,6 @@ func (s *Server) deleteBackedUp(ctx context.Context, req api.DeleteRequest) (rpc
 }
 
 func (s *Server) orderDeletion(ctx context.Context, req api.DeleteRequest, backedUp bool) (rpc.None, error) {
-	slog.Warn("asked to delete", "by", rpc.Caller(ctx), "cluster", req.Cluster, "uid", req.UID)
 	if req.ConfirmedStopped && rpc.Caller(ctx).Role == pki.Provisioner {
 		return rpc.None{}, fleet.Refuse(fleet.Denied, "only an admin may confirm that members are stopped")
 	}
@@ -132,6 +131,11 @@ func (s *Server) orderDeletion(ctx context.Context, req api.DeleteRequest, backe
 			return rpc.None{}, err
 		}
 	}
+	return rpc.None{}, s.recordDeletion(ctx, req, backedUp)
+}
+
+func (s *Server) recordDeletion(ctx context.Context, req api.DeleteRequest, backedUp bool) error {
+	slog.Warn("asked to delete", "by", rpc.Caller(ctx), "cluster", req.Cluster, "uid", req.UID)
 	err := s.update(doing(ctx, "deleted (UID %s)", req.UID), req.Cluster, func(c *fleet.Cluster) (bool, error) {
 		if c.UID != req.UID {
 			return false, fleet.Refuse(fleet.Mismatch, "%s is now another cluster of the same name", req.Cluster)
@@ -152,5 +156,5 @@ func (s *Server) orderDeletion(ctx context.Context, req api.DeleteRequest, backe
 	if fleet.ReasonOf(err) == fleet.NotFound {
 		err = nil // an earlier copy of this call got there
 	}
-	return rpc.None{}, err
+	return err
 }

@@ -49,8 +49,8 @@ type Deps struct {
 	OperatorAddresses map[fleet.OperatorID]string
 	// BackUp has a member of the cluster backed up now.
 	BackUp func(context.Context, api.BackUpRequest) (fleet.Backup, error)
-	// ArchiveGuaranteed, if set, fails unless the store then has what a blocked cluster's plan says that a survivor has.
-	ArchiveGuaranteed func(context.Context, fleet.Cluster) error
+	// ArchiveAll, if set, fails for a blocked cluster unless the store then has every write that any of its copies may have.
+	ArchiveAll func(context.Context, fleet.Cluster) error
 	// NoteCutover, if set, puts an adoption's cutover on record that only the cluster's members know of.
 	NoteCutover func(context.Context, fleet.ClusterName) error
 	// RefuseCopy, if set, fails for an adoption's copy that has not been cut over.

@@ -173,15 +173,6 @@ func (o *Operator) archiveTailsOf(ctx context.Context, c fleet.Cluster, of tailO
 	return err
 }
 
-// archiveGuaranteed comes just before a blocked cluster's deletion, which ends the tries and destroys the copy that its plan names.
-func (o *Operator) archiveGuaranteed(ctx context.Context, c fleet.Cluster) error {
-	of, wanted := wantedTail(c, time.Now())
-	if !wanted || of.plan == "" || of.looks || o.Backups.URL == "" || o.hints.survey(c).ArchiveOff {
-		return nil
-	}
-	return o.archiveTailsOf(ctx, c, of)
-}
-
 // archiveSourcesTail comes just before an override opens, since its source then drops the old log, and may be the only copy of that.
 func (o *Operator) archiveSourcesTail(ctx context.Context, c fleet.Cluster, source fleet.VolumeID, agent string) error {
 	if c.Origin.Committed.Index == 0 || o.hints.survey(c).ArchiveOff {

@@ -1,22 +1,65 @@
 package operator
 
 import (
-	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
+	"requorum/internal/core/message"
 )
 
-// This operator has no store and reaches no copy, so nothing can have told it that the last writes are safe.
 func TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor(t *testing.T) {
-	var o Operator
-	o.Backups.URL = t.TempDir()
-	c := fleet.NewCluster("u", fleet.Spec{Name: "shop", Members: 3})
-	c.Generation, c.Opened, c.Blocked = 1, 1, &fleet.Block{Plan: "p", Cause: fleet.OutOfReach}
-	var result error
-	if o.archiveGuaranteed(t.Context(), c) == nil {
-		result = errors.New("the deletion goes on unchecked")
+	t.Parallel()
+	later := fleet.Position{Term: takenEnd.Term, Index: takenEnd.Index + 1}
+	unproved := func(cause fleet.Reason) func(*message.Assessment) {
+		return func(a *message.Assessment) { a.Record.Unproved = &fleet.Block{Cause: cause} }
 	}
-	known.Bug{Name: "a-blocked-cluster-was-deleted-ahead-of-its-store", Symptom: "goes on unchecked"}.Always(t, result)
+	for name, test := range map[string]struct {
+		change  func(*message.Assessment)
+		doubted bool
+		refusal string
+	}{
+		"the store has all":           {change: func(*message.Assessment) {}},
+		"no copy is left":             {change: func(a *message.Assessment) { a.Held.Last = fleet.Position{} }, doubted: true},
+		"unproved, and all were read": {change: unproved(fleet.Empty)},
+		"a silent copy":               {change: func(a *message.Assessment) { a.Held.Unknown = a.Record.Copies()[:1] }, refusal: "[a.1] can't be read"},
+		"an entry that may count":     {change: func(a *message.Assessment) { a.Held.Last = later }, refusal: "can't restore that far"},
+		"one that is not uploaded":    {change: func(a *message.Assessment) { a.Committed.Commit = later }, refusal: errTailUnread.Error()},
+		"a silent machine":            {change: unproved(fleet.OutOfReach), refusal: "not proved"},
+		"behind its store":            {change: unproved(fleet.Behind), refusal: "not proved"},
+		"a guessed generation":        {change: func(a *message.Assessment) { unproved(fleet.Empty)(a); a.Record.Guessed = true }, refusal: "not known to go on"},
+		"another's history":           {change: func(*message.Assessment) {}, doubted: true, refusal: "another history"},
+		"no longer blocked":           {change: func(a *message.Assessment) { a.Block = nil }, refusal: "being recovered"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := takeOver(t)
+			o.inventory = new(inventory)
+			if !test.doubted {
+				require.NoError(t, o.backups.NoteSameHistory(t.Context(), takenCluster))
+			}
+			look := message.Assessment{Record: o.bed.Record("a"), Block: &fleet.Block{Plan: "p", Cause: fleet.OutOfReach}, Held: message.Held{Last: takenEnd}}
+			look.Record.Blocked = look.Block
+			test.change(&look)
+			if err := o.archiveHeld(t.Context(), look); test.refusal == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, test.refusal)
+			}
+		})
+	}
+}
+
+func TestARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore(t *testing.T) {
+	var o Operator
+	for _, change := range []func(*fleet.Cluster){
+		func(c *fleet.Cluster) { c.Inherited = true },
+		func(c *fleet.Cluster) { c.Opened = 0 },
+		func(c *fleet.Cluster) { c.Deleting = true },
+	} {
+		c := fleet.NewCluster("u", fleet.Spec{Name: "shop", Members: 3})
+		c.Generation, c.Opened, c.Blocked = 1, 1, &fleet.Block{Plan: "p"}
+		change(&c)
+		require.NoError(t, o.archiveAll(t.Context(), c))
+	}
 }

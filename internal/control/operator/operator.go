@@ -176,7 +176,7 @@ func Run(ctx context.Context, cfg Config) error {
 	api.VerifyBackups.Handle(mux, o.verifyBackups)
 	api.AskOwner.Handle(mux, o.assessHere)
 	setup := api.Setup{Operators: cfg.Zones, Lease: cfg.Lease, BackupURL: cfg.Backups.URL, BackupEvery: cfg.Backups.Every, BackupKeep: cfg.Backups.Keep}
-	deps := admin.Deps{Setup: setup, OperatorAddresses: cfg.Peers, Credentials: cfg.Credentials, Callers: &o.callers, Backups: o.backups, BackUp: o.backUpNow, ArchiveGuaranteed: o.archiveGuaranteed, LendBackups: access.lend, Unrestorable: o.unrestorable, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Sight: o.hints.sightAt, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
+	deps := admin.Deps{Setup: setup, OperatorAddresses: cfg.Peers, Credentials: cfg.Credentials, Callers: &o.callers, Backups: o.backups, BackUp: o.backUpNow, ArchiveAll: o.archiveAll, LendBackups: access.lend, Unrestorable: o.unrestorable, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Sight: o.hints.sightAt, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
 	if resident, ok := cfg.Scheduler.(Resident); ok {
 		deps.Expired = resident.Expired
 		resident.Mount(mux)

@@ -91,6 +91,8 @@ type Assessment struct {
 	GuaranteedRevision fleet.Revision `json:"guaranteedRevision"`
 	// Committed is how far a copy in reach can take the archive, if the cluster is blocked or disputed.
 	Committed fleet.Floor `json:"-"`
+	// Held goes with Block: it is what a deletion would destroy.
+	Held Held `json:"-"`
 	// LeaseWait is the most that is left of the wait after an override, in which the tenant gets no lease.
 	LeaseWait time.Duration `json:"leaseWait,omitzero"`
 	// Fence goes with Block: it is what would keep the missing members from answering after an override.
@@ -103,6 +105,14 @@ type Assessment struct {
 	ArchivedRevision fleet.Revision `json:"archivedRevision,omitempty"`
 	// BackupsUnchecked is set if the store could not be listed, so that it may have a fresher one.
 	BackupsUnchecked bool `json:"backupsUnchecked,omitempty"`
+}
+
+// Held is what a blocked cluster's copies have of its history.
+type Held struct {
+	// Last is the latest entry in any that was read. It may have been acknowledged, though no copy knows it to be committed.
+	Last fleet.Position
+	// Unknown are those that are unread or damaged, and so may have later ones.
+	Unknown []fleet.Copy
 }
 
 // VolumeLine is one volume's row in an assessment.

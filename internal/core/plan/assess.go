@@ -74,7 +74,7 @@ func Assess(o Observation, memory Memory) message.Assessment {
 	}
 	if a.Block != nil {
 		a.GuaranteedIndex, a.GuaranteedRevision = a.Block.Guaranteed.Index, a.Block.GuaranteedRevision
-		a.Unread = p.unread()
+		a.Unread, a.Held = p.unread(), p.heldByCopies()
 		a.LacksMachines = p.lacksMachines(a.Block.Source)
 		a.Fence = p.foreseeFence(o.Cluster.Override != nil && o.Cluster.Override.ConfirmedStopped)
 	}

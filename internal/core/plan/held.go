@@ -1,0 +1,36 @@
+package plan
+
+import (
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// heldByCopies says how far the cluster's copies reach. An unproved record can't tell which of them are of its history.
+func (p *planner) heldByCopies() (h message.Held) {
+	for _, c := range p.Cluster.Copies() {
+		if !c.Joins && (p.Cluster.Unproved == nil || c.Use == fleet.Doomed) {
+			continue
+		}
+		if c.Mirror == "" {
+			c.Machine = p.Volumes[c.Volume].Where.Machine
+		}
+		switch disk, fault := p.shownBy(c); {
+		case p.mayYetBeRead(c), disk == nil && fault != nil && fault.Reason != fleet.Empty:
+			h.Unknown = append(h.Unknown, c)
+		case disk != nil && disk.Log.Last.Compare(h.Last) > 0:
+			h.Last = disk.Log.Last
+		}
+	}
+	return h
+}
+
+func (p *planner) shownBy(c fleet.Copy) (*fleet.Disk, *fleet.Refusal) {
+	if c.Mirror != "" {
+		if t := p.mirrorTestimony(*p.Cluster.Mirror(c.Mirror)); t != nil {
+			return t.Disk, t.Fault
+		}
+	} else if t := p.Volumes[c.Volume].testimony(); t != nil {
+		return t.Disk, t.Fault
+	}
+	return nil, nil
+}

@@ -12,6 +12,16 @@
 
 **Cost.** An override waits for that upload, for up to 30 s. It used to upload the same entries as its bridge.
 
-**What remains.** The upload has three tries, as the bridge has, since a store that is full must not keep a cluster down. An unproved or disputed cluster's source is not asked, and an agent of an earlier release gives nothing.
+**What remains.** The upload has three tries, as the bridge has, since a store that is full must not keep a cluster down. An agent of an earlier release gives nothing.
 
 **Test.** `TestAnOverridesSourceArchivesItsLastWritesBeforeItDropsThem` failed without the fix. Both forms of the tester's script now pass.
+
+## An unproved or disputed cluster
+
+**How it showed.** That fix asked only a source that stores its entries as a bridge. One that stores its whole database was not asked: after a dispute, a rebuild of the ledger, or with an altered row. Its last revisions could then not be restored to, unless another copy returned.
+
+**Fix.** Every source is asked. The log is the same in each of those cases, and the agent still checks that it goes on from the store's last entry. The unproved clusters that [the tries in the background leave out](a-plan-with-no-guarantee-archived-nothing.md) are left out here too, since their entries may be of another history.
+
+**Cost.** These overrides also wait for up to 30 s.
+
+**Tests.** `operator` `TestEveryOverridesSourceIsAskedForItsTailUnlessThatMayBeAnotherHistory`, and `acceptance` `TestADisputedClustersSourceArchivesItsLastWritesBeforeItDropsThem`.

@@ -68,7 +68,14 @@ func TestADisputesLastWritesAreArchivedWithNoQuorum(t *testing.T) {
 	t.Parallel()
 	store := t.TempDir()
 	u := up(t, siteOn(store)+"mirror: none\nworld: {volumes: local}\nclusters: [{name: shop}]")
-	awaitRestored, etcd := u.writeWithoutStore(store), u.etcd()
+	awaitRestored := u.writeWithoutStore(store)
+	u.disputeWithNoQuorum()
+	awaitRestored()
+}
+
+// disputeWithNoQuorum leaves shop with one member in reach, which it returns.
+func (u user) disputeWithNoQuorum() fleet.Member {
+	etcd := u.etcd()
 	alarm := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_CORRUPT, MemberID: 1}
 	var record fleet.Cluster
 	u.eventually(func(t *assert.CollectT) {
@@ -84,7 +91,25 @@ func TestADisputesLastWritesAreArchivedWithNoQuorum(t *testing.T) {
 			require.False(t, line.Leads)
 		}
 	})
-	awaitRestored()
+	return record.Members[2]
+}
+
+func TestADisputedClustersSourceArchivesItsLastWritesBeforeItDropsThem(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	u := up(t, siteOn(store)+"mirror: none\nworld: {volumes: local}\nclusters: [{name: shop}]")
+	u.writeWithoutStore(store)
+	const last = 3 // it has made two writes, at least
+	survivor := u.disputeWithNoQuorum()
+	u.eventually(func(t *assert.CollectT) {
+		out, _ := u.try("keep", string(survivor.Volume), "--accept-data-loss", "--reason", "it is all that is left") // a repeat is refused
+		require.Equal(t, fleet.Opening, report[access.Explanation](t, u, "explain", "shop").Record.Phase, out)
+	})
+	require.NoError(t, os.WriteFile(filepath.Join(store, "requorum-store.txt"), nil, 0o600))
+	u.put(u.etcd(), "afterwards")
+	u.eventually(func(t *assert.CollectT) {
+		u.mustRun(t, "restore", "shop", "--to-revision", fmt.Sprint(last), "--as", "copy", "--wait", "0")
+	})
 }
 
 // writeIntoLoneMirror leaves shop paused, with one mirror that has both the store's last entry and the last write. A stall can

@@ -102,15 +102,18 @@ func storeIsOwn(b *fleet.Block) bool {
 	return b.Cause != fleet.Behind && b.Cause != fleet.Condemned
 }
 
+// mayBeOtherHistory is true for an unproved record whose entries the store must not be given. The next generation
+// need not go on from one that is only guessed to have opened.
+func mayBeOtherHistory(s fleet.State) bool {
+	return s.Unproved != nil && (!storeIsOwn(s.Unproved) || s.Unproved.Cause == fleet.Foreign || s.Guessed)
+}
+
 // wantedTail says why the store may lack a cluster's last entries.
 func wantedTail(c fleet.Cluster, now time.Time) (of tailOf, wanted bool) {
 	of.uid = c.UID
 	opened, overridden := c.LastOverride()
 	switch {
-	case c.Deleting || c.Inherited || c.Opened == 0:
-		return of, false
-	// The next generation need not go on from one that is only guessed to have opened.
-	case c.Unproved != nil && (!storeIsOwn(c.Unproved) || c.Unproved.Cause == fleet.Foreign || c.Guessed):
+	case c.Deleting || c.Inherited || c.Opened == 0 || mayBeOtherHistory(c.State):
 		return of, false
 	case c.Blocked != nil:
 		of.plan, of.looks = c.Blocked.Plan, c.Unproved != nil || !hasTail(c.Blocked)
@@ -175,7 +178,10 @@ func (o *Operator) archiveTailsOf(ctx context.Context, c fleet.Cluster, of tailO
 
 // archiveSourcesTail comes just before an override opens, since its source then drops the old log, and may be the only copy of that.
 func (o *Operator) archiveSourcesTail(ctx context.Context, c fleet.Cluster, source fleet.VolumeID, agent string) error {
-	if c.Origin.Committed.Index == 0 || o.hints.survey(c).ArchiveOff {
+	if c.Opened == 0 || c.Origin.Committed.Index == 0 || o.hints.survey(c).ArchiveOff {
+		return nil
+	}
+	if p := c.Provisional; p != nil && p.Before.Unproved != nil && (mayBeOtherHistory(p.Before) || c.Origin.Committed.Term.Generation() != c.Opened) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestTailUpload)

@@ -107,7 +107,12 @@ func deleteCommand(g *globals) *cobra.Command {
 			}
 			order := api.DeleteRequest{Cluster: name, UID: record.UID, ConfirmedStopped: stopped, NoLastWrites: noBackup}
 			d.storesLastWrites = d.LastBackup != nil || !noBackup && record.MayHaveOwedLastWrites()
-			if err := client.Delete(ctx, order, d.LastBackup != nil, func() error { return nil }); err != nil {
+			if d.LastBackup == nil && !noBackup {
+				err = client.DeleteUnbacked(ctx, order, record)
+			} else {
+				err = client.Delete(ctx, order, d.LastBackup != nil, func() error { return nil })
+			}
+			if err != nil {
 				return g.try(err, "explain %s", name)
 			}
 			g.findLeftovers(ctx, client, history, &d)

@@ -16,7 +16,7 @@
 
 ## The rest of it
 
-**How it showed.** That fix checked nothing if the plan named no survivor's entry, as in a dispute or after a rebuild that read too little. Even with a survivor it ignored the silent copies, and the survivor's entries past the last one known to be committed. Either may hold acknowledged writes. An unproved cluster with two silent volumes was deleted with exit 0.
+**How it showed.** That fix checked nothing if the plan named no survivor's entry, as in a dispute or after a rebuild that read too little. Even with a survivor it ignored the silent copies, and the survivor's entries past the last one known to be committed. Either may hold acknowledged writes. An unproved cluster with two silent volumes was deleted with exit 0. A model tester of the operator's tools then lost a survivor's writes in three more ways: the store had the last segment and no base for it, the archive was off, or [the history had only just begun](a-new-historys-first-writes-had-no-tail.md).
 
 **Fix.** One rule for every blocked cluster. The operator takes a look, and archives what is known to be committed. It then refuses unless each copy was read, is empty or is gone, and the store can restore the last entry of any. An unproved record passes only if the rebuild read everything. The first fix had stopped for fear of refusing a cluster with no data left, but the scheduler does say which volumes are gone.
 
@@ -24,6 +24,4 @@
 
 **Cost.** Most blocked clusters now need `--no-backup`, or an override first: a leader that loses its followers usually appends an entry that it can't commit. Commands of earlier releases don't pass that flag on with a first order, and the HTTP API has none, so those need this release's command.
 
-**What remains.** A cluster that opens in the moment between the command's reading of its record and the order is deleted with no last backup. The operator can't tell that order from an earlier command's `--no-backup`.
-
-**Tests.** `operator` `TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor`, which was the expected failure; `plan` `TestABlockedClusterMayHoldWritesInAnyCopyThatIsNotGoneOrEmpty`; `admin` `TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore`; `acceptance` `TestAnUnprovedClustersLastWritesAreArchived` and `TestABlockedClusterWithNoCopyLeftIsDeleted`. `TestDeletingARevivedClusterSparesItsUnreadNamesake` deletes a cluster whose volumes are all silent, and now adds `--no-backup`.
+**Tests.** `operator` `TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor`, which was the expected failure; `plan` `TestABlockedClusterMayHoldWritesInAnyCopyThatIsNotGoneOrEmpty`; `admin` `TestARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore` and `TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore`; `acceptance` `TestAnUnprovedClustersLastWritesAreArchived` and `TestABlockedClusterWithNoCopyLeftIsDeleted`. `TestDeletingARevivedClusterSparesItsUnreadNamesake` deletes a cluster whose volumes are all silent, and now adds `--no-backup`.

@@ -56,7 +56,7 @@ func (s *Server) CreateAdoptee(ctx context.Context, uid fleet.ClusterUID, spec f
 
 // DiscardAdoptee deletes the copy that an adoption has left. It does not wait for the store, since the old cluster has every write.
 func (s *Server) DiscardAdoptee(ctx context.Context, name fleet.ClusterName, uid fleet.ClusterUID) error {
-	return s.recordDeletion(ctx, api.DeleteRequest{Cluster: name, UID: uid}, false)
+	return s.recordDeletion(ctx, api.DeleteRequest{Cluster: name, UID: uid}, false, nil)
 }
 
 // assessToRewind is the first look for an order that may take a cluster back in time. A database from before

@@ -145,13 +145,14 @@ func (s *Server) deleteCluster(ctx context.Context, r *http.Request) (any, error
 	if err != nil && fleet.ReasonOf(err) != fleet.NotFound {
 		return nil, err
 	}
-	backsUp := record.UID == uid && record.WhyNoLastBackup(s.Inspector.Summary(record.Cluster).State == message.Degraded) == ""
-	if backsUp {
+	last := backupImpossible
+	if record.UID == uid && record.WhyNoLastBackup(s.Inspector.Summary(record.Cluster).State == message.Degraded) == "" {
+		last = backupTaken
 		if _, err := s.backUp(ctx, api.BackUpRequest{ClusterRef: message.ClusterRef{Cluster: nameIn(r), UID: uid}, KeepAll: true}); err != nil {
 			return nil, errors.New("it was not deleted, since its last backup failed: " + err.Error())
 		}
 	}
-	return s.orderDeletion(ctx, api.DeleteRequest{Cluster: nameIn(r), UID: uid}, backsUp)
+	return s.orderDeletion(ctx, api.DeleteRequest{Cluster: nameIn(r), UID: uid}, last)
 }
 
 func (s *Server) certify(ctx context.Context, r *http.Request) (any, error) {

@@ -31,23 +31,30 @@ func (s *Server) keepDeletion(ctx context.Context, name fleet.ClusterName, uid f
 }
 
 // checkLastWrites refuses a deletion that has no last backup, if it could destroy acknowledged writes that the store lacks.
-func (s *Server) checkLastWrites(ctx context.Context, req api.DeleteRequest) error {
+// It returns the record that it judged, or zero if there is none.
+func (s *Server) checkLastWrites(ctx context.Context, req api.DeleteRequest) (none fleet.Cluster, _ error) {
 	r, err := s.Store.Get(ctx, req.Cluster)
 	switch {
 	case fleet.ReasonOf(err) == fleet.NotFound:
-		return nil
+		return none, nil
 	case err != nil || r.UID != req.UID:
-		return err
+		return none, err
 	case r.MayHaveOwedLastWrites():
-		return s.checkOperators(ctx, req.Cluster)
-	case s.ArchiveAll == nil:
-		return nil
+		return r.Cluster, s.checkOperators(ctx, req.Cluster)
+	case s.ArchiveAll == nil || !r.BlockedWithData():
+		return r.Cluster, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
 	if err := s.ArchiveAll(ctx, r.Cluster); err != nil {
-		return fleet.Refuse(fleet.OutOfReach, "%s was not deleted, since the backup store may lack its last writes: %v. "+
+		return none, fleet.Refuse(fleet.OutOfReach, "%s was not deleted, since the backup store may lack its last writes: %v. "+
 			"To go on without them, run `requorum delete %[1]s --destroy-data --no-backup`, with the command of the operators' release", req.Cluster, err)
 	}
-	return nil
+	return r.Cluster, nil
+}
+
+// needsNoBackupYet reports whether a cluster could have no last backup when it was checked, and that check still speaks for it.
+func needsNoBackupYet(checked, now fleet.Cluster) bool {
+	return now.Deleting || checked.WhyNoLastBackup(false) != "" && now.WhyNoLastBackup(false) != "" && now.Opened == checked.Opened &&
+		now.BlockedWithData() == checked.BlockedWithData() && now.MayHaveOwedLastWrites() == checked.MayHaveOwedLastWrites()
 }

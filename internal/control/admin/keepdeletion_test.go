@@ -73,7 +73,7 @@ func TestALateUploadOfAnEarlierSpecUndoesNoDeletion(t *testing.T) {
 func TestABlockedClusterIsNotDeletedAheadOfItsStore(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) error { return errors.New("the store is down") }
-	bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
+	bed.Add(blockedBilling())
 	order := api.DeleteRequest{Cluster: "billing", UID: bed.Record("billing").UID}
 	require.Equal(t, fleet.OutOfReach, reasonOf(call(t, bed, pki.Admin, api.Delete, order)))
 	require.False(t, bed.Record("billing").Deleting)
@@ -104,4 +104,49 @@ func TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore(t *testing.T) {
 	bed.Add(blockedBilling())
 	require.NoError(t, bed.Server.DiscardAdoptee(t.Context(), "billing", bed.Record("billing").UID))
 	require.True(t, bed.Record("billing").Deleting)
+}
+
+func TestARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) error { return errors.New("the store is down") }
+	for name, change := range map[fleet.ClusterName]func(*fleet.Cluster){
+		"inherited": func(c *fleet.Cluster) { c.Inherited = true },
+		"unopened":  func(c *fleet.Cluster) { c.Opened = 0 },
+		"deleting":  func(c *fleet.Cluster) { c.Deleting = true },
+	} {
+		c := admintest.Healthy(name, "z0r0m0", "z1r0m0", "z2r0m0")
+		c.Record.Blocked = &fleet.Block{Plan: "p"}
+		change(&c.Record)
+		bed.Add(c)
+		give(t, bed, api.DeleteUnbacked, api.DeleteRequest{Cluster: name, UID: bed.Record(name).UID})
+		require.True(t, bed.Record(name).Deleting, name)
+	}
+}
+
+func TestADeletionThatMeetsTheEndOfABlockIsRefused(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.Add(admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0"))
+	order := api.DeleteRequest{Cluster: "shop", UID: bed.Record("shop").UID}
+	require.Equal(t, fleet.Mismatch, reasonOf(call(t, bed, pki.Admin, api.DeleteUnbacked, order)), "it ended before the order came")
+	give(t, bed, api.Delete, order) // an earlier command's --no-backup
+
+	for name, meanwhile := range map[fleet.ClusterName]func(*fleet.Cluster){
+		"unblocked":     func(c *fleet.Cluster) { c.Blocked = nil },
+		"blocked-again": func(c *fleet.Cluster) { c.Generation, c.Opened = c.Generation+1, c.Generation+1 },
+	} {
+		c := admintest.Healthy(name, "z0r0m0", "z1r0m0", "z2r0m0")
+		c.Record.Blocked = &fleet.Block{Plan: "p"}
+		bed := admintest.Start(t)
+		bed.Server.ArchiveAll = func(ctx context.Context, _ fleet.Cluster) error {
+			r, err := bed.Store.Get(ctx, name)
+			if err == nil {
+				meanwhile(&r.Cluster)
+				_, err = bed.Store.Put(ctx, r, nil)
+			}
+			return err
+		}
+		bed.Add(c)
+		require.Equal(t, fleet.Mismatch, reasonOf(call(t, bed, pki.Admin, api.Delete, api.DeleteRequest{Cluster: name, UID: c.Record.UID})), name)
+		require.False(t, bed.Record(name).Deleting, name)
+	}
 }

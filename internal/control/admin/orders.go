@@ -104,14 +104,25 @@ func evict(c *fleet.Cluster, req api.ReplaceRequest, by string) (changed bool, e
 	return true, nil
 }
 
+// lastBackup is what a deletion's caller did about one.
+type lastBackup int
+
+const (
+	backupImpossible lastBackup = iota // it saw that the cluster can have none
+	backupTaken
+	backupUnsaid // it may have declined one
+)
+
 // delete is also what a caller of release ddde32ba asks for, straight after its last backup.
 func (s *Server) delete(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {
 	const follows = 2 * time.Minute
 	backedUp, err := s.Store.LastBackupAt(ctx, req.Cluster, req.UID)
 	if err != nil {
 		return rpc.None{}, err
+	} else if time.Since(backedUp) < follows {
+		return s.orderDeletion(ctx, req, backupTaken)
 	}
-	return s.orderDeletion(ctx, req, time.Since(backedUp) < follows)
+	return s.orderDeletion(ctx, req, backupUnsaid)
 }
 
 func (s *Server) deleteBackedUp(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {
@@ -119,26 +130,38 @@ func (s *Server) deleteBackedUp(ctx context.Context, req api.DeleteRequest) (rpc
 	if err := s.checkOperators(ctx, req.Cluster); err != nil {
 		return rpc.None{}, err
 	}
-	return s.orderDeletion(ctx, req, true)
+	return s.orderDeletion(ctx, req, backupTaken)
 }
 
-func (s *Server) orderDeletion(ctx context.Context, req api.DeleteRequest, backedUp bool) (rpc.None, error) {
+func (s *Server) deleteUnbacked(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {
+	return s.orderDeletion(ctx, req, backupImpossible)
+}
+
+func (s *Server) orderDeletion(ctx context.Context, req api.DeleteRequest, last lastBackup) (none rpc.None, _ error) {
 	if req.ConfirmedStopped && rpc.Caller(ctx).Role == pki.Provisioner {
-		return rpc.None{}, fleet.Refuse(fleet.Denied, "only an admin may confirm that members are stopped")
+		return none, fleet.Refuse(fleet.Denied, "only an admin may confirm that members are stopped")
 	}
-	if !backedUp && !req.NoLastWrites {
-		if err := s.checkLastWrites(ctx, req); err != nil {
-			return rpc.None{}, err
-		}
+	if last == backupTaken || req.NoLastWrites {
+		return none, s.recordDeletion(ctx, req, last == backupTaken, nil)
 	}
-	return rpc.None{}, s.recordDeletion(ctx, req, backedUp)
+	checked, err := s.checkLastWrites(ctx, req)
+	if err != nil {
+		return none, err
+	} else if last == backupUnsaid && checked.WhyNoLastBackup(false) == "" {
+		return none, s.recordDeletion(ctx, req, false, nil)
+	}
+	return none, s.recordDeletion(ctx, req, false, &checked)
 }
 
-func (s *Server) recordDeletion(ctx context.Context, req api.DeleteRequest, backedUp bool) error {
+// recordDeletion is given the record that checkLastWrites read, if the deletion rests on that.
+func (s *Server) recordDeletion(ctx context.Context, req api.DeleteRequest, backedUp bool, checked *fleet.Cluster) error {
 	slog.Warn("asked to delete", "by", rpc.Caller(ctx), "cluster", req.Cluster, "uid", req.UID)
 	err := s.update(doing(ctx, "deleted (UID %s)", req.UID), req.Cluster, func(c *fleet.Cluster) (bool, error) {
 		if c.UID != req.UID {
 			return false, fleet.Refuse(fleet.Mismatch, "%s is now another cluster of the same name", req.Cluster)
+		}
+		if checked != nil && !needsNoBackupYet(*checked, *c) {
+			return false, fleet.Refuse(fleet.Mismatch, "%s was not deleted, since its state has changed, and it may now need a last backup: run this again", req.Cluster)
 		}
 		changed := !c.Deleting || req.ConfirmedStopped && !c.ConfirmedStopped
 		if !req.NoLastWrites && (backedUp && !c.Deleting && c.Opened != 0 || c.MayHaveOwedLastWrites()) {

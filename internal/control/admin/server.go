@@ -49,7 +49,7 @@ type Deps struct {
 	OperatorAddresses map[fleet.OperatorID]string
 	// BackUp has a member of the cluster backed up now.
 	BackUp func(context.Context, api.BackUpRequest) (fleet.Backup, error)
-	// ArchiveAll, if set, fails for a blocked cluster unless the store then has every write that any of its copies may have.
+	// ArchiveAll, if set, is given a blocked cluster, and fails unless the store then has every write that any of its copies may have.
 	ArchiveAll func(context.Context, fleet.Cluster) error
 	// NoteCutover, if set, puts an adoption's cutover on record that only the cluster's members know of.
 	NoteCutover func(context.Context, fleet.ClusterName) error
@@ -103,6 +103,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.ExposeCopy.Handle(mux, s.exposeCopy)
 	api.Delete.Handle(mux, s.delete)
 	api.DeleteBackedUp.Handle(mux, s.deleteBackedUp)
+	api.DeleteUnbacked.Handle(mux, s.deleteUnbacked)
 	api.BackUp.Handle(mux, s.backUp)
 	api.ListBackups.Handle(mux, s.listBackups)
 	api.IsStoreEncrypted.Handle(mux, func(context.Context, rpc.None) (bool, error) { return backup.Encrypts(deps.Setup.BackupURL), nil })

@@ -186,7 +186,7 @@ func (o *Operator) archiveSourcesTail(ctx context.Context, c fleet.Cluster, sour
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestTailUpload)
 	defer cancel()
-	ways, err := o.backups.Tails(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, c.Origin.Committed, fleet.Moment{Revision: c.Origin.Revision, Time: time.Now()})
+	ways, err := o.tailsTo(ctx, c, fleet.Floor{Commit: c.Origin.Committed, Revision: c.Origin.Revision}, time.Now())
 	for _, tail := range ways {
 		request := api.FillArchiveRequest{UID: c.UID, Volume: source, Gap: tail}
 		end, failed := insist(ctx, api.FillArchive, o.Agents, agent, request)
@@ -207,11 +207,21 @@ func (o *Operator) archiveTail(ctx context.Context, c fleet.Cluster, last fleet.
 	if last.Commit.Index == 0 {
 		return nil
 	}
-	ways, err := o.backups.Tails(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, last.Commit, fleet.Moment{Revision: last.Revision, Time: by})
+	ways, err := o.tailsTo(ctx, c, last, by)
 	if err != nil || len(ways) == 0 {
 		return err
 	}
 	return o.fillTail(ctx, c, ways)
+}
+
+// tailsTo also goes on from where the history began, since it may have no segment or snapshot of its own yet.
+func (o *Operator) tailsTo(ctx context.Context, c fleet.Cluster, last fleet.Floor, by time.Time) ([]fleet.ArchiveGap, error) {
+	began, unread := o.backups.Began(ctx, c, o.store.Certificates)
+	ways, err := o.backups.Tails(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, last.Commit, fleet.Moment{Revision: last.Revision, Time: by}, began)
+	if len(ways) == 0 && !errors.Is(unread, backup.ErrSomeUnread) {
+		err = cmp.Or(err, unread)
+	}
+	return ways, err
 }
 
 // fillTail fails unless some copy takes the archive all of one of the ways.

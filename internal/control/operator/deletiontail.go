@@ -14,11 +14,8 @@ import (
 // A blocked cluster has no last backup, and its deletion destroys every copy. So that goes ahead only once
 // each copy has been read or is gone, and the store can restore the last entry that any of them has.
 
-// archiveAll comes just before a deletion that has no last backup.
+// archiveAll comes just before such a deletion.
 func (o *Operator) archiveAll(ctx context.Context, c fleet.Cluster) error {
-	if c.Deleting || c.Inherited || c.Unproved == nil && (c.Blocked == nil || c.Opened == 0) {
-		return nil
-	}
 	if c.MayBeDeletedBefore() {
 		notes, err := o.backups.DeletionNotes(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
 		if err != nil || notes.Gone { // an earlier deletion has ended the store's history

@@ -2,16 +2,19 @@ package operator
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/backup"
 )
 
 func TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor(t *testing.T) {
 	t.Parallel()
 	later := fleet.Position{Term: takenEnd.Term, Index: takenEnd.Index + 1}
+	stray := backup.Segment{After: fleet.Position{Term: takenEnd.Term, Index: 70}, Last: fleet.Position{Term: takenEnd.Term, Index: 80}, Revision: 20, At: time.Now()}
 	unproved := func(cause fleet.Reason) func(*message.Assessment) {
 		return func(a *message.Assessment) { a.Record.Unproved = &fleet.Block{Cause: cause} }
 	}
@@ -25,6 +28,7 @@ func TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor(t *testing.T
 		"unproved, and all were read": {change: unproved(fleet.Empty)},
 		"a silent copy":               {change: func(a *message.Assessment) { a.Held.Unknown = a.Record.Copies()[:1] }, refusal: "[a.1] can't be read"},
 		"an entry that may count":     {change: func(a *message.Assessment) { a.Held.Last = later }, refusal: "can't restore that far"},
+		"a segment with no base":      {change: func(a *message.Assessment) { a.Held.Last, a.Committed.Commit = stray.Last, stray.Last }, refusal: "can't restore that far"},
 		"one that is not uploaded":    {change: func(a *message.Assessment) { a.Committed.Commit = later }, refusal: errTailUnread.Error()},
 		"a silent machine":            {change: unproved(fleet.OutOfReach), refusal: "not proved"},
 		"behind its store":            {change: unproved(fleet.Behind), refusal: "not proved"},
@@ -41,25 +45,14 @@ func TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor(t *testing.T
 			look := message.Assessment{Record: o.bed.Record("a"), Block: &fleet.Block{Plan: "p", Cause: fleet.OutOfReach}, Held: message.Held{Last: takenEnd}}
 			look.Record.Blocked = look.Block
 			test.change(&look)
+			if look.Held.Last == stray.Last {
+				require.NoError(t, o.backups.PutSegment(t.Context(), takenCluster, new(stray), backup.Contents{}))
+			}
 			if err := o.archiveHeld(t.Context(), look); test.refusal == "" {
 				require.NoError(t, err)
 			} else {
 				require.ErrorContains(t, err, test.refusal)
 			}
 		})
-	}
-}
-
-func TestARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore(t *testing.T) {
-	var o Operator
-	for _, change := range []func(*fleet.Cluster){
-		func(c *fleet.Cluster) { c.Inherited = true },
-		func(c *fleet.Cluster) { c.Opened = 0 },
-		func(c *fleet.Cluster) { c.Deleting = true },
-	} {
-		c := fleet.NewCluster("u", fleet.Spec{Name: "shop", Members: 3})
-		c.Generation, c.Opened, c.Blocked = 1, 1, &fleet.Block{Plan: "p"}
-		change(&c)
-		require.NoError(t, o.archiveAll(t.Context(), c))
 	}
 }

@@ -26,3 +26,8 @@ func (c Cluster) MayHaveOwedLastWrites() bool {
 func (c Cluster) MayBeDeletedBefore() bool {
 	return c.Unproved != nil && (c.Unproved.Cause == Condemned || c.Unproved.Cause == StoreAway)
 }
+
+// BlockedWithData reports whether the cluster can have no last backup, though a deletion would destroy writes that it may have taken.
+func (c Cluster) BlockedWithData() bool {
+	return !c.Deleting && !c.Inherited && (c.Unproved != nil || c.Blocked != nil && c.Opened != 0)
+}

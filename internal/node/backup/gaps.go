@@ -52,7 +52,8 @@ func (s *Store) SegmentsEndingAt(ctx context.Context, c Cluster, last fleet.Posi
 
 // Tails returns the ways to take a history's archive on to a committed entry, the best first: from its last segment,
 // and from a later snapshot. There are none if it reaches that far, or if retention has removed that history.
-func (s *Store) Tails(ctx context.Context, c Cluster, last fleet.Position, reaches fleet.Moment) ([]fleet.ArchiveGap, error) {
+// began is as for History.
+func (s *Store) Tails(ctx context.Context, c Cluster, last fleet.Position, reaches fleet.Moment, began ...*fleet.Backup) ([]fleet.ArchiveGap, error) {
 	snapshots, err := s.List(ctx, c)
 	if err != nil && !errors.Is(err, ErrSomeUnread) {
 		return nil, err
@@ -61,6 +62,8 @@ func (s *Store) Tails(ctx context.Context, c Cluster, last fleet.Position, reach
 	if err != nil {
 		return nil, err
 	}
+	snapshots = withBases(snapshots, began)
+	slices.Reverse(snapshots)
 	tails := tailsIn(snapshots, segments, last, reaches)
 	if len(tails) > 0 && !s.NeverDoubted(ctx, c) {
 		return nil, fleet.Refuse(fleet.Diverged, "the store may have another history of %s", c.Name)

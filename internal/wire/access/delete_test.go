@@ -31,4 +31,10 @@ func TestAnOperatorOfDdde32baIsFoundOutBeforeALastBackupAndDeletesWithoutOne(t *
 	}, 2*time.Minute, 10*time.Millisecond)
 	order := api.DeleteRequest{Cluster: "shop", UID: "u", NoLastWrites: true}
 	require.NoError(t, clientOf(t, bed, old).Delete(t.Context(), order, false, func() error { return nil }))
+
+	order.NoLastWrites = false
+	var record fleet.Cluster
+	require.NoError(t, clientOf(t, bed, old).DeleteUnbacked(t.Context(), order, record), "it never opened")
+	record.Opened, record.Blocked = 1, &fleet.Block{}
+	require.ErrorContains(t, clientOf(t, bed, old).DeleteUnbacked(t.Context(), order, record), "too old")
 }

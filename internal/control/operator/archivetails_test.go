@@ -15,7 +15,7 @@ import (
 func TestATailGoesOnFromWhereAHistoryBegan(t *testing.T) {
 	t.Parallel()
 	o := takeOver(t)
-	require.NoError(t, o.backups.NoteSameHistory(t.Context(), takenCluster))
+	require.NoError(t, o.backups.NoteSameHistory(t.Context(), takenCluster, takenEnd))
 	term := fleet.Generation(2).FirstTerm()
 	first, last := fleet.Position{Term: term, Index: takenEnd.Index + 1}, fleet.Position{Term: term, Index: takenEnd.Index + 9}
 	require.NoError(t, o.backups.PutBridge(t.Context(), takenCluster, backup.Segment{After: takenEnd, Last: first, Revision: 1e9, At: time.Now()}, nil, backup.Crossing{}))

@@ -48,7 +48,7 @@ func TestEveryOverridesSourceIsAskedForItsTailUnlessThatMayBeAnotherHistory(t *t
 	} {
 		t.Run(name, func(t *testing.T) {
 			o, c := withSource(t)
-			require.NoError(t, o.backups.NoteSameHistory(t.Context(), takenCluster))
+			require.NoError(t, o.backups.NoteSameHistory(t.Context(), takenCluster, takenEnd))
 			c.Origin.Committed = fleet.Position{Term: takenEnd.Term, Index: takenEnd.Index + 10}
 			test.change(&c)
 			var asked atomic.Bool

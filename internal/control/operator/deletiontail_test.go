@@ -40,7 +40,7 @@ func TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor(t *testing.T
 			o := takeOver(t)
 			o.inventory = new(inventory)
 			if !test.doubted {
-				require.NoError(t, o.backups.NoteSameHistory(t.Context(), takenCluster))
+				require.NoError(t, o.backups.NoteSameHistory(t.Context(), takenCluster, takenEnd))
 			}
 			look := message.Assessment{Record: o.bed.Record("a"), Block: &fleet.Block{Plan: "p", Cause: fleet.OutOfReach}, Held: message.Held{Last: takenEnd}}
 			look.Record.Blocked = look.Block

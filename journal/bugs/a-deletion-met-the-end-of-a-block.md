@@ -15,6 +15,6 @@
 
 **Cost.** A deletion that meets a recovery exits 3, and must be repeated. While every operator is of an earlier release, a blocked cluster needs `--no-backup`.
 
-**What remains.** An earlier release's command still has the race, if the block ends before an operator reads its order. That order is the same as its `--no-backup`.
+**What remains.** An earlier release's command still has the race, if the block ends before an operator reads its order. That order is the same as its `--no-backup`. `admin` `TestAnEarlierCommandsDeletionThatMeetsTheEndOfABlockLosesNothing` is the expected failure.
 
 **Tests.** `admin` `TestADeletionThatMeetsTheEndOfABlockIsRefused`, and `access` `TestAnOperatorOfDdde32baIsFoundOutBeforeALastBackupAndDeletesWithoutOne`.

@@ -150,3 +150,16 @@ func TestADeletionThatMeetsTheEndOfABlockIsRefused(t *testing.T) {
 		require.False(t, bed.Record(name).Deleting, name)
 	}
 }
+
+// That command saw a block, and so took no backup. Its order is the one that it gives for --no-backup.
+func TestAnEarlierCommandsDeletionThatMeetsTheEndOfABlockLosesNothing(t *testing.T) {
+	bed := admintest.Start(t)
+	bed.Add(admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0"))
+	_, result := call(t, bed, pki.Admin, api.Delete, api.DeleteRequest{Cluster: "shop", UID: bed.Record("shop").UID})
+	if c := bed.Record("shop"); !c.Deleting || c.OwesLastWrites() {
+		result = nil
+	} else if result == nil {
+		result = errors.New("it is destroyed with nothing stored")
+	}
+	known.Bug{Name: "a-deletion-met-the-end-of-a-block", Symptom: "destroyed with nothing stored"}.Always(t, result)
+}

@@ -12,10 +12,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/lease/leasehttp"
+	"go.etcd.io/raft/v3"
 	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/pace"
 )
 
 // Only the leader times leases, so a follower passes its clients' calls about them on.
@@ -83,24 +85,37 @@ func (m *member) forwardedRenewal(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
-	if m.node.awaitPromised(r.Context()) == nil {
-		leasehttp.NewHandler(m.lessor, func() <-chan struct{} { return m.node.ApplyWait(0) }).ServeHTTP(w, r)
+	if err := m.awaitPromised(r.Context()); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
 	}
+	leasehttp.NewHandler(m.lessor, func() <-chan struct{} { return m.node.ApplyWait(0) }).ServeHTTP(w, r)
 }
 
 // awaitPromised returns when a leader has applied all that any member may have told a client of. It asks Raft, since
 // etcd hears of a commit only as it is handed the entries, a megabyte for each sync, and the followers hear of it at once.
-func (n *node) awaitPromised(ctx context.Context) error {
-	if err := n.awaitOffered(ctx); err != nil {
+// Only a leader that has applied an entry of its own term knows how far that is. Any other member could call a live lease gone.
+func (m *member) awaitPromised(ctx context.Context) error {
+	if err := m.node.awaitOffered(ctx); err != nil {
 		return err
 	}
-	return n.awaitApplied(ctx, fleet.Index(raftStatus().GetCommit()))
+	var status raft.Status
+	if err := pace.Poll(ctx, func() (bool, error) {
+		status = raftStatus()
+		if status.RaftState != raft.StateLeader {
+			return false, lease.ErrNotPrimary
+		}
+		return m.lessor.leadsIn() == fleet.Term(status.GetTerm()), nil
+	}); err != nil {
+		return err
+	}
+	return m.node.awaitApplied(ctx, fleet.Index(status.GetCommit()))
 }
 
 // forwardedTimeLeft is the leader's part of trueTimeLeft.
 func (m *member) forwardedTimeLeft(etcds http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if err := cmp.Or(m.node.awaitPromised(r.Context()), m.awaitSettled(r.Context())); err != nil {
+		if err := cmp.Or(m.awaitPromised(r.Context()), m.awaitSettled(r.Context())); err != nil {
 			http.Error(w, err.Error(), http.StatusRequestTimeout)
 			return
 		}

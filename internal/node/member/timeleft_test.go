@@ -7,15 +7,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/lease/leasehttp"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/known"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/node/fatal"
 )
 
@@ -52,4 +55,43 @@ func TestTimeToLiveIsAnsweredWhileLeasesRunOutOnASlowLeader(t *testing.T) {
 		}
 	}
 	known.Bug{Name: "revocations-piled-up", Symptom: "it waited in vain"}.Always(t, result)
+}
+
+// A leader that has restarted may have a grant in its log, and not know that it is committed. One of two voters never learns that alone.
+func TestAMemberThatDoesNotLeadCallsNoLeaseGone(t *testing.T) {
+	t.Parallel()
+	const absent = 7
+	c := newCluster(t)
+	members := c.form(2)
+	serve(time.Hour, members...)
+	ask := func(p *process) error {
+		return errOf(leasehttp.TimeToLiveHTTP(c.context(), absent, false, p.Address.PeerURL()+leasehttp.LeaseInternalPrefix, p.peerClient().Transport))
+	}
+	eventually(t, func() error {
+		if err := errors.Join(ask(members[0]), ask(members[1])); !errors.Is(err, lease.ErrLeaseNotFound) {
+			return fmt.Errorf("the leader does not say that it is gone: %w", err)
+		}
+		return nil
+	})
+	// Until its log says that the second voter's promotion is committed, the first would rightly lead alone.
+	promoted := max(members[0].state().Applied, members[1].state().Applied)
+	client := members[0].client()
+	eventually(t, func() error {
+		c.put(client, "k", "v")
+		disk, err := etcddir.Read(members[0].dataDir())
+		if err == nil && disk.Commit.Index < promoted {
+			err = fmt.Errorf("its log is committed through %d", disk.Commit.Index)
+		}
+		return err
+	})
+	for _, p := range members {
+		p.kill()
+	}
+	alone := members[0].run()
+	var err error
+	require.Eventually(t, func() bool {
+		err = ask(alone)
+		return errors.Is(err, leasehttp.ErrLeaseHTTPTimeout) || errors.Is(err, lease.ErrLeaseNotFound)
+	}, soon, askAgain)
+	require.ErrorIs(t, err, leasehttp.ErrLeaseHTTPTimeout, "on which a follower asks its leader again")
 }

@@ -64,11 +64,11 @@ func (p *raftPort) sawSnapshot() {
 
 // repeat fails the proposal if it no longer passes its last check, as when its login has ended.
 func (n *node) repeat(lost proposal) {
+	if earlier, noted := lost.ctx.Value(proposedTwice{}).(*lostProposals); noted && lost.handed {
+		earlier.add(lost.sent) // first, since the lost one can contradict that failure too
+	}
 	err := checkLast(lost.ctx)
 	if err == nil {
-		if earlier, noted := lost.ctx.Value(proposedTwice{}).(*lostProposals); noted && lost.handed {
-			earlier.add(lost.sent)
-		}
 		_ = n.port.propose(lost.ctx, lost.data) // its proposer then times out, as it would have
 		return
 	}

@@ -17,7 +17,7 @@ import (
 // proposedTwice is the key of a call's *lostProposals.
 type proposedTwice struct{}
 
-// lostProposals are those of one call that had left this member, and were made again.
+// lostProposals are those of one call that had left this member, and did not commit.
 type lostProposals struct {
 	mu   sync.Mutex
 	sent []gate.Sent

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"syscall"
@@ -13,6 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/pkg/v3/wait"
+	"go.etcd.io/etcd/server/v3/auth"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"go.etcd.io/raft/v3"
@@ -70,6 +74,32 @@ func TestASecondProposalIsAnsweredOnlyIfTheFirstCanWriteNothingElse(t *testing.T
 			} else {
 				require.Equal(t, c.err, err, name)
 			}
+		}
+	}
+}
+
+func TestALostProposalThatFailsItsLastCheckIsNotRefusedForCertain(t *testing.T) {
+	either := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: new(pb.PutRequest)}}}}
+	for name, c := range map[string]struct {
+		reply any
+		err   error
+	}{
+		"it is refused":                        {err: rpctypes.ErrGRPCInvalidAuthToken},
+		"it is run again, by the other branch": {reply: new(pb.TxnResponse)},
+	} {
+		for _, handed := range []bool{false, true} {
+			n, proposers := &node{EtcdServer: new(etcdserver.EtcdServer)}, wait.New()
+			slot := reflect.ValueOf(n.EtcdServer).Elem().FieldByName("w")
+			*(*wait.Wait)(slot.Addr().UnsafePointer()) = proposers
+			call, end := context.WithCancel(t.Context())
+			_, err := n.sureOfOutcome(func(ctx context.Context, _ any) (any, error) {
+				defer end() // no leader will vouch
+				failed := proposers.Register(0)
+				n.repeat(proposal{ctx: context.WithValue(ctx, lastCheck{}, func() error { return auth.ErrInvalidAuthToken }), handed: handed})
+				require.Len(t, failed, 1)
+				return c.reply, c.err
+			})(call, either)
+			require.Equal(t, handed, isWithheld(err), name)
 		}
 	}
 }

@@ -198,6 +198,35 @@ func TestACopysArchiveHasAWriteThatTheCopyAppliedDifferently(t *testing.T) {
 	known.Bug{Name: "routine-backups-of-a-copy-that-differed", Symptom: "lacks the write"}.Always(t, u.lacks(u.restoreCopy(old, written.Header.Revision), "blind"))
 }
 
+func TestABusyCopyGivesABackupOnlyIfItHasLeftNoWriteOut(t *testing.T) {
+	t.Parallel()
+	program := mislabelled(t)
+	u := up(t, emptyFleet)
+	old, blind := u.followWithBlindUser(program)
+	writing, stop := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer stop()
+	writer.Go(func() {
+		for ; writing.Err() == nil; time.Sleep(writerRest) {
+			_ = old.write() // or the next time
+		}
+	})
+	u.eventually(func(t *assert.CollectT) { u.mustRun(t, "backup", "shop") })
+
+	_, err := blind.Txn(t.Context()).Then(clientv3.OpPut("blind", "", clientv3.WithPrevKV())).Commit()
+	require.NoError(t, err)
+	var passed atomic.Bool
+	u.eventually(func(t *assert.CollectT) { // a slow try is refused for being slow
+		if out, err := u.try("backup", "shop"); err == nil {
+			passed.Store(true)
+		} else {
+			require.Contains(t, out, "applied a write differently")
+		}
+	})
+	require.False(t, passed.Load(), "a backup lacks an acknowledged write")
+}
+
 func TestACopyTakesTheTransactionsThatAnEarlierEtcdAllowed(t *testing.T) {
 	t.Parallel()
 	program := earlier(t, "etcd", etcd35)

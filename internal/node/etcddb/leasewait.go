@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/lease/leasepb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -41,15 +42,28 @@ func seconds(d time.Duration) int64 { return int64((d + time.Second - 1) / time.
 // longestGrantKey is a row of the meta bucket.
 var longestGrantKey = []byte("requorumLongestGrant")
 
-// LongestGrant returns the last TTL that NoteLongestGrant was given, or zero.
+// LongestGrant returns the longest TTL that NoteLongestGrant has kept, or zero.
 func LongestGrant(be backend.Backend) time.Duration {
 	return time.Duration(metaNumber(be, longestGrantKey))
 }
 
-// NoteLongestGrant keeps a lease's TTL beyond the lease's own end.
-func NoteLongestGrant(be backend.Backend, ttl time.Duration) {
+// NoteLongestGrant must follow each request that is applied. If that granted a longer lease than any before,
+// it keeps the TTL beyond the lease's own end, and returns it.
+func NoteLongestGrant(be backend.Backend, leases lease.Lessor, r *pb.InternalRaftRequest) time.Duration {
+	if r.LeaseGrant == nil {
+		return 0
+	}
+	granted := leases.Lookup(lease.LeaseID(r.LeaseGrant.ID))
+	if granted == nil {
+		return 0
+	}
+	ttl := time.Duration(granted.TTL()) * time.Second
+	if ttl <= max(fleet.OrdinaryLease, LongestGrant(be)) {
+		return 0
+	}
 	tx := be.BatchTx()
 	tx.LockOutsideApply()
 	defer tx.Unlock()
 	tx.UnsafePut(schema.Meta, longestGrantKey, binary.BigEndian.AppendUint64(nil, uint64(ttl)))
+	return ttl
 }

@@ -355,6 +355,7 @@ func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		ReadyReplacement(be, r)
 		if fatal.Entry(r, kv, lessor) == nil {
 			result, _ := apply.Apply(lg, &raftpb.Entry{Data: e.Payload}, applier, nobody, membership.ApplyBoth)
+			NoteLongestGrant(be, lessor, r)
 			if s.doubts(e.Index) {
 				listKept(&s.Kept, r, result)
 			}

@@ -86,6 +86,18 @@ func TestAnOverrideBeginsAWaitThatOutlastsEveryLease(t *testing.T) {
 	}
 }
 
+func TestAReplayKeepsTheLongestGrantThoughItsLeaseHasEnded(t *testing.T) {
+	t.Parallel()
+	n := alone(t, "a")
+	n.stop()
+	n.appendTail(grantEntry(1, 600), asEntry(&pb.InternalRaftRequest{Header: &pb.RequestHeader{ID: 2}, LeaseRevoke: &pb.LeaseRevokeRequest{ID: 1}}))
+	target := n.target(fleet.AsSource, 2, 2, n.read().Log)
+	target.Origin.MinRevision, target.Origin.Committed = 2000, target.Origin.Log.Last // so that no member applies the tail
+	defer n.become(target).start().ready().stop()
+	require.Empty(t, etcddb.AllLeases(n.etcd.Server.Backend()))
+	require.Equal(t, 600*time.Second, etcddb.LongestGrant(n.etcd.Server.Backend()))
+}
+
 // A cluster that release 9e8158b restored may have no other base than its snapshot, changed in that way again.
 func TestAnEarlierReleasesRevocationCanBeMadeAgain(t *testing.T) {
 	t.Parallel()

@@ -82,17 +82,11 @@ func (b *leaseBound) learn(be backend.Backend, leases lease.Lessor) {
 
 // applied follows each request. It notes a long grant in the database, for this member's next start and for joiners.
 func (b *leaseBound) applied(r *pb.InternalRaftRequest, be backend.Backend, leases lease.Lessor) {
-	if r.LeaseGrant == nil {
-		return
+	if ttl := etcddb.NoteLongestGrant(be, leases, r); ttl > 0 {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.granted = max(b.granted, ttl)
 	}
-	granted := leases.Lookup(lease.LeaseID(r.LeaseGrant.ID))
-	if granted == nil || ttlOf(granted) <= max(fleet.OrdinaryLease, etcddb.LongestGrant(be)) {
-		return
-	}
-	etcddb.NoteLongestGrant(be, ttlOf(granted))
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.granted = max(b.granted, ttlOf(granted))
 }
 
 func (m *member) takeLeaseBound(_ context.Context, told api.LeaseBound) (none rpc.None, _ error) {

@@ -24,4 +24,6 @@
 
 **Cost.** Most blocked clusters now need `--no-backup`, or an override first: a leader that loses its followers usually appends an entry that it can't commit. Commands of earlier releases don't pass that flag on with a first order, and the HTTP API has none, so those need this release's command.
 
-**Tests.** `operator` `TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor`, which was the expected failure; `plan` `TestABlockedClusterMayHoldWritesInAnyCopyThatIsNotGoneOrEmpty`; `admin` `TestARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore` and `TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore`; `acceptance` `TestAnUnprovedClustersLastWritesAreArchived` and `TestABlockedClusterWithNoCopyLeftIsDeleted`. `TestDeletingARevivedClusterSparesItsUnreadNamesake` deletes a cluster whose volumes are all silent, and now adds `--no-backup`.
+**Too strict at first.** The rule also refused `--confirm-stopped`, which is documented to free the name and leave silent volumes be, and a test of that was given `--no-backup` to pass. That flag would also skip what can be stored. With the person's word and a silent copy, the deletion now needs only what is known to be committed, or all that was read if nothing is. The test is as it was.
+
+**Tests.** `operator` `TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor`, which was the expected failure; `plan` `TestABlockedClusterMayHoldWritesInAnyCopyThatIsNotGoneOrEmpty`; `admin` `TestARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore` and `TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore`; `acceptance` `TestAnUnprovedClustersLastWritesAreArchived` and `TestABlockedClusterWithNoCopyLeftIsDeleted`.

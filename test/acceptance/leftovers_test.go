@@ -117,7 +117,7 @@ func TestDeletingARevivedClusterSparesItsUnreadNamesake(t *testing.T) {
 	h.rebuild()
 	h.await(message.Blocked, 0)
 	require.Contains(t, h.run("explain", "shop"), "of another cluster of this name")
-	h.run("delete", "shop", "--destroy-data", "--no-backup", "--confirm-stopped")
+	h.run("delete", "shop", "--destroy-data", "--confirm-stopped")
 	for _, dir := range h.machines {
 		h.serve(dir)
 	}

@@ -46,6 +46,7 @@ func (s *Server) checkLastWrites(ctx context.Context, req api.DeleteRequest) (no
 	}
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
+	r.ConfirmedStopped = req.ConfirmedStopped
 	if err := s.ArchiveAll(ctx, r.Cluster); err != nil {
 		return none, fleet.Refuse(fleet.OutOfReach, "%s was not deleted, since the backup store may lack its last writes: %v. "+
 			"To go on without them, run `requorum delete %[1]s --destroy-data --no-backup`, with the command of the operators' release", req.Cluster, err)

@@ -13,6 +13,7 @@ import (
 
 // A blocked cluster has no last backup, and its deletion destroys every copy. So that goes ahead only once
 // each copy has been read or is gone, and the store can restore the last entry that any of them has.
+// A person's word that the silent members are off leaves their volumes be, and gives up what only those could prove.
 
 // archiveAll comes just before such a deletion.
 func (o *Operator) archiveAll(ctx context.Context, c fleet.Cluster) error {
@@ -26,6 +27,7 @@ func (o *Operator) archiveAll(ctx context.Context, c fleet.Cluster) error {
 	if err != nil {
 		return err
 	}
+	look.Record.ConfirmedStopped = c.ConfirmedStopped
 	return o.archiveHeld(ctx, look)
 }
 
@@ -34,28 +36,34 @@ func (o *Operator) archiveHeld(ctx context.Context, look message.Assessment) err
 	c := look.Record
 	of, wanted := wantedTail(c, time.Now())
 	ownHistory := wanted && of.plan != ""
+	committed := look.Committed
+	if ownHistory && !of.looks {
+		committed = guaranteeOf(*c.Blocked)
+	}
 	if ownHistory && !o.hints.survey(c).ArchiveOff {
-		committed := look.Committed
-		if !of.looks {
-			committed = guaranteeOf(*c.Blocked)
-		}
 		if err := o.archiveTail(ctx, c, committed, time.Now()); err != nil {
 			return err
 		}
 	}
+	last := look.Held.Last
 	switch {
 	case look.Block == nil:
 		return errors.New("it is being recovered, and can be backed up once it has opened")
+	case c.ConfirmedStopped && (len(look.Held.Unknown) > 0 || c.Unproved != nil && c.Unproved.Cause == fleet.OutOfReach):
+		if last.Index != 0 && committed.Commit.Index != 0 {
+			last = committed.Commit
+		}
 	case len(look.Held.Unknown) > 0:
 		return fmt.Errorf("%v can't be read, and may have later ones", look.Held.Unknown)
 	case c.Unproved != nil && c.Unproved.Cause != fleet.Empty: // with any other cause, the record may not list every copy
 		return errors.New("its state is not proved")
-	case look.Held.Last.Index == 0:
+	}
+	if last.Index == 0 {
 		return nil
-	case !ownHistory:
+	} else if !ownHistory {
 		return errors.New("its copies are not known to go on from what the store has")
 	}
-	return o.expectRestorable(ctx, c, look.Held.Last)
+	return o.expectRestorable(ctx, c, last)
 }
 
 func (o *Operator) expectRestorable(ctx context.Context, c fleet.Cluster, last fleet.Position) error {

@@ -18,6 +18,13 @@ func TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor(t *testing.T
 	unproved := func(cause fleet.Reason) func(*message.Assessment) {
 		return func(a *message.Assessment) { a.Record.Unproved = &fleet.Block{Cause: cause} }
 	}
+	// stopped has a silent copy that the person confirms is off, beside a survivor with an entry that may count.
+	stopped := func(committed fleet.Position) func(*message.Assessment) {
+		return func(a *message.Assessment) {
+			a.Record.ConfirmedStopped, a.Committed.Commit = true, committed
+			a.Held = message.Held{Last: fleet.Position{Term: takenEnd.Term, Index: 90}, Unknown: a.Record.Copies()[:1]}
+		}
+	}
 	for name, test := range map[string]struct {
 		change  func(*message.Assessment)
 		doubted bool
@@ -30,6 +37,10 @@ func TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor(t *testing.T
 		"an entry that may count":     {change: func(a *message.Assessment) { a.Held.Last = later }, refusal: "can't restore that far"},
 		"a segment with no base":      {change: func(a *message.Assessment) { a.Held.Last, a.Committed.Commit = stray.Last, stray.Last }, refusal: "can't restore that far"},
 		"one that is not uploaded":    {change: func(a *message.Assessment) { a.Committed.Commit = later }, refusal: errTailUnread.Error()},
+		"one that is off":             {change: stopped(takenEnd)},
+		"off, and not uploaded":       {change: stopped(later), refusal: errTailUnread.Error()},
+		"off, and nothing is certain": {change: stopped(fleet.Position{}), refusal: "can't restore that far"},
+		"off, but none is silent":     {change: func(a *message.Assessment) { stopped(takenEnd)(a); a.Held.Unknown = nil }, refusal: "can't restore that far"},
 		"a silent machine":            {change: unproved(fleet.OutOfReach), refusal: "not proved"},
 		"behind its store":            {change: unproved(fleet.Behind), refusal: "not proved"},
 		"a guessed generation":        {change: func(a *message.Assessment) { unproved(fleet.Empty)(a); a.Record.Guessed = true }, refusal: "not known to go on"},

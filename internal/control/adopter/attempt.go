@@ -118,7 +118,7 @@ func (t *attempt) run(ctx context.Context) error {
 		return err
 	}
 	t.copy.use.Ever = claimed.Stage != adoption.Copying
-	t.old = newOldCluster(claimed.Source, claimed.OldID)
+	t.old = t.oldClusterOf(claimed.Record)
 	ctx, stop := context.WithCancel(ctx)
 	var beside sync.WaitGroup
 	defer func() {

@@ -83,7 +83,7 @@ func (a *Adopter) AwaitCurrent(ctx context.Context, name fleet.ClusterName) erro
 func (a *Adopter) awaitFed(ctx context.Context, r adoption.Record) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, currentWithin)
 	defer cancel()
-	old := newOldCluster(r.Source, r.OldID)
+	old := a.oldClusterOf(r)
 	defer old.close()
 	var goal adoption.Reach
 	var doubted bool

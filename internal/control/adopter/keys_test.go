@@ -67,7 +67,7 @@ func (s *sortedKeys) dial(t *testing.T) *clientv3.Client {
 	pb.RegisterKVServer(server, s)
 	go func() { _ = server.Serve(l) }()
 	t.Cleanup(server.Stop)
-	client, err := oldetcd.Dial(adoption.Source{Endpoints: []string{"http://" + l.Addr().String()}}, 0)
+	client, err := oldetcd.Dial(adoption.Source{Endpoints: []string{"http://" + l.Addr().String()}}, 0, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	return client

@@ -26,7 +26,9 @@ const callTimeout = 3 * time.Second
 // oldCluster makes calls at the old cluster's client ports.
 type oldCluster struct {
 	adoption.Source
-	id    uint64
+	id uint64
+	// peers returns those that it is known to have. It is nil if none are.
+	peers func() oldetcd.Peers
 	life  context.Context
 	close context.CancelFunc
 	// leastTTL is the shortest that it grants, or zero until that is known.
@@ -48,17 +50,45 @@ func newOldCluster(s adoption.Source, id uint64) *oldCluster {
 	return o
 }
 
+// peersOnRecord include the seats, which stay when all the members move.
+func peersOnRecord(r adoption.Record) oldetcd.Peers {
+	peers := slices.Clone(r.OldPeers)
+	for _, s := range r.Seats {
+		peers = append(peers, s.URL)
+	}
+	return peers
+}
+
+// oldClusterOf is for an adoption on record, and goes by that as it changes.
+func (a *Adopter) oldClusterOf(r adoption.Record) *oldCluster {
+	o := newOldCluster(r.Source, r.OldID)
+	o.peers = func() oldetcd.Peers { return a.peersNow(r) }
+	return o
+}
+
+func (a *Adopter) peersNow(r adoption.Record) oldetcd.Peers {
+	if now := a.cached(r.Spec.Name); now.UID == r.UID {
+		r = now.Record
+	}
+	return peersOnRecord(r)
+}
+
 // identify returns the ID of the one cluster that answers at a source's URLs, or zero if none does.
 func identify(ctx context.Context, s adoption.Source) (uint64, error) {
-	ids := make([]uint64, len(s.Endpoints))
+	ids, peers := make([]uint64, len(s.Endpoints)), make([]oldetcd.Peers, len(s.Endpoints))
 	var asking sync.WaitGroup
 	for i, url := range s.Endpoints {
-		asking.Go(func() { ids[i], _ = oldetcd.Identify(ctx, url, s.Client) }) // one that is silent is asked before any call
+		asking.Go(func() { ids[i], peers[i], _ = oldetcd.Identify(ctx, url, s.Client) }) // one that is silent is asked before any call
 	}
 	asking.Wait()
 	first := cmp.Or(ids...)
 	if i := slices.IndexFunc(ids, func(id uint64) bool { return id != 0 && id != first }); i >= 0 {
 		return 0, fleet.Refuse(fleet.Mismatch, "two clusters answer at those URLs: %x at %s, and %x at %s", first, s.Endpoints[slices.Index(ids, first)], ids[i], s.Endpoints[i])
+	}
+	for i, listed := range peers {
+		if other := slices.IndexFunc(peers, listed.Excludes); other >= 0 {
+			return 0, fleet.Refuse(fleet.Mismatch, "two clusters answer at those URLs: %s and %s have the same ID, but list no peer in common", s.Endpoints[i], s.Endpoints[other])
+		}
 	}
 	return first, nil
 }
@@ -72,7 +102,7 @@ func (o *oldCluster) at(endpoints ...string) (*clientv3.Client, error) {
 	}
 	s := o.Source
 	s.Endpoints = endpoints
-	client, err := oldetcd.Dial(s, o.id)
+	client, err := oldetcd.Dial(s, o.id, o.peers)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +122,7 @@ func (o *oldCluster) members(ctx context.Context) ([]adoption.Member, error) {
 
 // membersWithNoQuorum logs in, which needs one, only if the old cluster lists them for nobody else.
 func (o *oldCluster) membersWithNoQuorum(ctx context.Context) ([]adoption.Member, error) {
-	client, err := oldetcd.Dial(adoption.Source{Endpoints: o.Endpoints, Client: o.Client}, o.id)
+	client, err := oldetcd.Dial(adoption.Source{Endpoints: o.Endpoints, Client: o.Client}, o.id, o.peers)
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ func (t *attempt) point(ctx context.Context, hold time.Duration) error {
 		return nil
 	}
 	source, trueProgress := t.claimed.Source, !semver.New(t.claimed.Version).LessThan(trueProgressFrom)
-	logins := source.LoginsSum()
+	logins, peers := source.LoginsSum(), t.peersNow(t.claimed)
 	source.Peer, source.Logins = adoption.Keys{}, nil // which may be an authority's, and no member needs
 	var calls errgroup.Group
 	var mu sync.Mutex
@@ -41,7 +41,7 @@ func (t *attempt) point(ctx context.Context, hold time.Duration) error {
 			continue
 		}
 		calls.Go(func() error {
-			req := api.RelayRequest{Identity: c.Identity(m), Source: source, OldID: t.claimed.OldID, Hold: hold, TrueProgress: trueProgress, HasLogins: logins != "", LoginsSum: logins}
+			req := api.RelayRequest{Identity: c.Identity(m), Source: source, OldID: t.claimed.OldID, OldPeers: peers, Hold: hold, TrueProgress: trueProgress, HasLogins: logins != "", LoginsSum: logins}
 			reply, err := t.relayTo(ctx, m, &req)
 			mu.Lock()
 			round[m.Volume] = adoption.Usage{Answered: err == nil, InUse: reply.InUse, Fresh: reply.Fresh}
@@ -67,6 +67,8 @@ func (t *attempt) point(ctx context.Context, hold time.Duration) error {
 func (t *attempt) relayTo(ctx context.Context, m fleet.Member, req *api.RelayRequest) (api.RelayReply, error) {
 	for {
 		switch reply, err := api.RelayTo.Call(ctx, t.Members, m.Address.Control, *req); {
+		case fleet.ReasonOf(err) == fleet.Invalid && req.OldPeers != nil:
+			req.OldPeers = nil
 		case fleet.ReasonOf(err) == fleet.Invalid && req.LoginsSum != "":
 			req.LoginsSum = ""
 		case fleet.ReasonOf(err) == fleet.Invalid && req.OldID != 0:

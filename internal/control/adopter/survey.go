@@ -74,6 +74,9 @@ func (a *Adopter) survey(ctx context.Context, req api.AdoptRequest, id uint64, w
 		return r, fleet.Refuse(fleet.OutOfReach, "the old cluster does not answer with a quorum: %v", err)
 	}
 	if was.Stage.Seated() {
+		if peersOnRecord(was).Excludes(peersOf(listed)) {
+			return r, alreadyAdopting(was)
+		}
 		listed = was.Split(listed).Real
 	}
 	r.OldID, r.OldPeers = id, peersOf(listed)

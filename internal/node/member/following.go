@@ -188,6 +188,7 @@ func (m *member) relayTo(_ context.Context, req api.RelayRequest) (reply api.Rel
 		users, _ := m.node.AuthStore().UserList(nil) // it never fails
 		reply.Wants = relay.Certify(req.Logins, req.LoginsSum, req.HasLogins && m.node.AuthStore().IsAuthEnabled(), users.GetUsers())
 		reply.Fresh = m.awaitsOldCluster()
+		relay.Expect(req.OldPeers)
 		reply.InUse = relay.Point(req.Source, req.OldID, req.TrueProgress)
 		if req.Hold > 0 {
 			relay.Hold(req.Hold)

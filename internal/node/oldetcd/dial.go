@@ -39,19 +39,19 @@ func TLS(k adoption.Keys) (*tls.Config, error) {
 }
 
 // Dial returns a client of those endpoints at which the cluster of that ID answers, or with zero of all.
-// With a user it logs in first, which needs a quorum.
-func Dial(s adoption.Source, id uint64) (*clientv3.Client, error) {
-	return dialCluster(s, id, usualTries)
+// Unless known is nil, that must also list one of the peers that it returns. With a user it logs in first, which needs a quorum.
+func Dial(s adoption.Source, id uint64, known func() Peers) (*clientv3.Client, error) {
+	return dialCluster(s, id, known, usualTries)
 }
 
 // usualTries leaves it to etcd's client how often a call is made.
 const usualTries = 0
 
-func dialCluster(s adoption.Source, id uint64, tries uint) (*clientv3.Client, error) {
+func dialCluster(s adoption.Source, id uint64, known func() Peers, tries uint) (*clientv3.Client, error) {
 	if id == 0 {
 		return dial(s, tries)
 	}
-	return dial(s, tries, only(id, s)...)
+	return dial(s, tries, only(id, known, s)...)
 }
 
 func dial(s adoption.Source, tries uint, options ...grpc.DialOption) (*clientv3.Client, error) {

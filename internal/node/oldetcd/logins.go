@@ -86,6 +86,7 @@ func (l *logins) of(user string) (_ adoption.Keys, found bool) {
 type target struct {
 	adoption.Source
 	id      uint64
+	peers   func() Peers
 	life    context.Context
 	logins  *logins
 	last    lastUsers
@@ -117,7 +118,7 @@ func (t *target) client(user string) (*clientv3.Client, error) {
 	if user == nobody { // etcd's client would offer a caller's void token again and again, for seconds
 		tries = 1
 	}
-	client, err := dialCluster(s, t.id, tries)
+	client, err := dialCluster(s, t.id, t.peers, tries)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package oldetcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -49,6 +50,7 @@ type Relay struct {
 	changed *notify.Notifier
 
 	trueProgress atomic.Bool
+	peers        atomic.Pointer[Peers]
 	logins       logins
 	overtaken    overtaken
 
@@ -88,13 +90,18 @@ func (r *Relay) Source() (_ adoption.Source, id uint64, pointed bool) {
 	return r.to.Source, r.to.id, true
 }
 
+// Expect says which peers the old cluster has. It holds for each connection that is made from then on.
+func (r *Relay) Expect(peers Peers) { r.peers.Store(&peers) }
+
+func (r *Relay) expected() Peers { return *cmp.Or(r.peers.Load(), new(Peers)) }
+
 // Point says where the old cluster is, its ID, and whether its reports of progress can be trusted. It reports whether any client relies on the relay.
 func (r *Relay) Point(s adoption.Source, id uint64, trueProgress bool) (inUse bool) {
 	r.trueProgress.Store(trueProgress)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.to == nil || r.to.id != id || !reflect.DeepEqual(r.to.Source, s) {
-		r.to = &target{Source: s, id: id, life: r.shut, logins: &r.logins, last: lastUsers{asking: semaphore.NewWeighted(1)}}
+		r.to = &target{Source: s, id: id, peers: r.expected, life: r.shut, logins: &r.logins, last: lastUsers{asking: semaphore.NewWeighted(1)}}
 		r.changed.Notify()
 	}
 	return r.active[single]+r.active[stream] > 0 || time.Since(r.used) < adoption.UsedFor

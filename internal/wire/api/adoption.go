@@ -107,6 +107,8 @@ type RelayRequest struct {
 	Logins    map[string]adoption.Keys `json:"logins,omitzero"`
 	// LoginsSum changes with the logins that the operator has. The member then wants every user's keys again.
 	LoginsSum adoption.LoginsSum `json:"loginsSum,omitzero"`
+	// OldPeers are the peer URLs of the old cluster and its seats. One that has its ID and lists none of them is another.
+	OldPeers []string `json:"oldPeers,omitzero"`
 }
 
 // PartRequest keeps new calls waiting for Hold, or until the copy opens.

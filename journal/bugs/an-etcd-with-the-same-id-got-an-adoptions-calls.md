@@ -26,4 +26,4 @@ One URL in common is enough, so a member that lags, restarts or has moved still 
 
 **Cost.** One more call for each connection. If every old member changes its peer URL in the seconds in which there is no seat, no new connection is made, and the adoption must be started again.
 
-**Tests.** `oldetcd` `TestAnotherClusterAtAnOldMembersAddressGetsNoCall`, with two more cases, and `TestAnOldMemberGetsCallsThoughItsPeersHaveChanged`; `adopter` `TestTheURLsOfTwoClustersWithOneIDAreRefused`, `TestAnAdoptionCallsNoOtherClusterWithItsOldClustersID` and `TestMembersAreToldTheOldClustersPeers`.
+**Tests.** `oldetcd` `TestAnotherClusterAtAnOldMembersAddressGetsNoCall`, with two more cases, and `TestAnOldMemberGetsCallsThoughItsPeersHaveChanged`; `adopter` `TestTheURLsOfTwoClustersWithOneIDAreRefused`, `TestAnAdoptionCallsNoOtherClusterWithItsOldClustersID` and `TestMembersAreToldTheOldClustersPeers`. `oldetcd` `TestAnEtcdThatCannotBeToldByItsPeersGetsNoCall` is the expected failure for the first two limits.

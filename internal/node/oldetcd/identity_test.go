@@ -2,6 +2,7 @@ package oldetcd
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/adoption"
+	"requorum/internal/lab/known"
 )
 
 // counting is a stock member that counts its calls. Behind a balancer, a watch and a put may reach two clusters.
@@ -89,6 +91,17 @@ func TestAnOldMemberGetsCallsThoughItsPeersHaveChanged(t *testing.T) {
 	} {
 		old.watchID, old.putID = 1, 1
 		require.NoError(t, relayTo(t, old)(), name)
+	}
+}
+
+func TestAnEtcdThatCannotBeToldByItsPeersGetsNoCall(t *testing.T) {
+	for _, other := range []*counting{{peers: Peers{"a"}}, {refusal: rpctypes.ErrGRPCUserEmpty}} {
+		other.watchID, other.putID = 1, 1
+		result := relayTo(t, other)()
+		if other.puts.Load() > 0 {
+			result = errors.New("the other etcd got a write")
+		}
+		known.Bug{Name: "an-etcd-with-the-same-id-and-peer-gets-calls", Symptom: "got a write"}.Always(t, result)
 	}
 }
 

@@ -19,7 +19,7 @@ func TestAClusterThatServedInALaterOnesPlaceTakesNoWrites(t *testing.T) {
 	h.create()
 	etcd := h.members()
 	h.put(etcd, "early")
-	forgetTheLater := h.saveCopy(filepath.Join(h.store, "shop"))
+	forgetTheLater, forgetLaterEntries := h.saveCopy(filepath.Join(h.store, "shop")), h.noteArchive()
 	var path string
 	h.putBackAfter(func() {
 		h.deleteShop()
@@ -29,6 +29,7 @@ func TestAClusterThatServedInALaterOnesPlaceTakesNoWrites(t *testing.T) {
 	later, err := os.ReadFile(path)
 	require.NoError(t, err)
 	forgetTheLater()
+	forgetLaterEntries()
 	h.turnOn(h.machines...)
 	h.rebuild()
 	h.await(message.Healthy, 1)

@@ -3,6 +3,7 @@ package acceptance
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -103,10 +104,31 @@ func TestARebuildWithoutTheStoreWaitsForItsWordOfADeletion(t *testing.T) {
 // copyBesideADeletion leaves the fleet off and as it was with shop, and the store with the note of its deletion.
 func (h smallHosts) copyBesideADeletion() (forgetFloor func()) {
 	h.create()
-	return h.putBackAfter(func() {
+	forgetLaterEntries := h.noteArchive()
+	forgetFloor = h.putBackAfter(func() {
 		h.run("delete", "shop", "--destroy-data", "--no-backup")
 		h.awaitNone()
 	})
+	forgetLaterEntries()
+	return forgetFloor
+}
+
+// noteArchive returns a function that removes what has been archived of shop since. An original that runs for
+// a few seconds archives its new leader's first entry, and its copy is then rightly blocked for lacking that.
+func (h smallHosts) noteArchive() (forgetLater func()) {
+	list := func() []string {
+		folders, _ := filepath.Glob(filepath.Join(h.store, "~log", "shop", "*")) // the patterns are valid
+		segments, _ := filepath.Glob(filepath.Join(h.store, "~log", "shop", "*", "*.gz"))
+		return append(folders, segments...)
+	}
+	earlier := list()
+	return func() {
+		for _, path := range list() {
+			if !slices.Contains(earlier, path) {
+				require.NoError(h.t, os.RemoveAll(path))
+			}
+		}
+	}
 }
 
 // putBackAfter copies the fleet, lets the original run on, and leaves the copy in its place, turned off.

@@ -6,7 +6,9 @@
 
 **Cause.** An agent learns its installation's name from the operators, and forgets it when its machine restarts. If none answered, it went on for 10 s with no name, and so took the owner for a stranger. Only a backup asked afresh.
 
-**Fix.** An agent that has no name for that reason asks again whenever it uses the store for an operator's call. Its own rounds of archiving still wait out the 10 s, so that absent operators don't hold each one up.
+**Fix.** An agent that has no name for that reason asks again when it uses the store for an operator's call, if its last question ended over a second ago. Its own rounds of archiving still wait out the 10 s, so that absent operators don't hold each one up.
+
+**Too eager at first.** It asked at every use. A model tester cut an agent off from the operators in one direction, on hosts that have no name anyway, and a restore took 37 s. It now takes 4 s.
 
 **Wrong guess.** That my change to the catch-up had caused it. The build before did the same.
 

@@ -20,7 +20,8 @@ import (
 )
 
 // grantFresh is how long a change of the backup key may go unseen by the archive.
-const grantFresh = 10 * time.Second
+// silenceFresh is how long an agent with no installation's name takes the operators for absent, though one calls it.
+const grantFresh, silenceFresh = 10 * time.Second, time.Second
 
 func (a *agent) openStore(ctx context.Context) (*backup.Store, error) {
 	store, err := backup.Open(ctx, a.BackupURL)
@@ -39,7 +40,7 @@ type storeGrant struct {
 	mu    sync.Mutex
 	grant message.StoreGrant
 	asked time.Time
-	// unanswered is set if it has no installation's name because no operator answered.
+	// unanswered is set if no operator answered, and it has no installation's name.
 	unanswered bool
 }
 
@@ -84,8 +85,11 @@ func (g *storeGrant) expire() {
 func (g *storeGrant) Grant(ctx context.Context) message.StoreGrant {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	theyAreBack := g.unanswered && rpc.Caller(ctx).Role == pki.Operator
-	if time.Since(g.asked) < grantFresh && !theyAreBack {
+	fresh := grantFresh
+	if g.unanswered && rpc.Caller(ctx).Role == pki.Operator {
+		fresh = silenceFresh
+	}
+	if time.Since(g.asked) < fresh {
 		return g.grant
 	}
 	grant, err := g.StoreGrant(ctx)

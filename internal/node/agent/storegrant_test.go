@@ -58,12 +58,18 @@ func TestAnOperatorsCallGetsTheGrantThatNoneWasThereToGive(t *testing.T) {
 	require.Zero(t, g.Grant(t.Context()))
 	back.Store(true)
 
-	var granted atomic.Bool
+	var granted, hasty atomic.Bool
 	api.AskReport.Handle(agents, func(ctx context.Context, _ rpc.None) (api.Report, error) {
-		g.mu.Lock()
-		g.asked = time.Now() // as if the failure had just been
-		g.mu.Unlock()
-		granted.Store(g.Grant(ctx).Installation == "here")
+		after := func(silence time.Duration) string {
+			g.mu.Lock()
+			g.asked = time.Now().Add(-silence)
+			g.mu.Unlock()
+			return g.Grant(ctx).Installation
+		}
+		if !granted.Load() && after(-time.Hour) != "" { // a failure that stays fresh however slow the host is
+			hasty.Store(true)
+		}
+		granted.Store(after(silenceFresh) == "here")
 		return api.Report{}, nil
 	})
 	address, client := serve(agent, agents), rpc.NewClient(operator, pki.Agent)
@@ -71,4 +77,5 @@ func TestAnOperatorsCallGetsTheGrantThatNoneWasThereToGive(t *testing.T) {
 		_, err := api.AskReport.Call(t.Context(), client, address, rpc.None{})
 		return err == nil && granted.Load()
 	}, time.Minute, 10*time.Millisecond)
+	require.False(t, hasty.Load(), "each use in one call would wait for operators that it can't reach")
 }

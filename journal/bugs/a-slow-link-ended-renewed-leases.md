@@ -22,6 +22,8 @@ Leases that ran out, of eight in each run, with the releases side by side on fou
 
 **What remains.** Such a link still ends 5 s leases, as it did in 0fae1978. A renewal there takes three trips, and the client gives up after about four. Most were lost soon after the delay began, probably because a new connection to the leader takes two trips more.
 
+A model tester of this fix lost 39 of 72 leases at 0.85 s, against 33 of 48 before it, and 1 of 40 on ddde32ba. That release named the whole TTL in every reply, which is what gave locks two holders. None was lost at 0.55 s.
+
 **Cost.** A member that is paused twice, with no quick round between, may name a shorter TTL once, or refuse that renewal.
 
 **Test.** `member` `TestARenewalWaitsForASecondRoundOnlyIfThatMayComeInTime` failed without the fix.

@@ -10,8 +10,12 @@
 
 **Not chosen.** To judge by revision alone: an idle cluster gives the same one before and after. To hold a creation until every request is answered: stock etcd answers none while a watch is behind.
 
-**Cost.** The repeated request gets no answer if the new watch is still behind, as any request does in stock etcd. Requests that were never answered cost a round trip each after a creation, until the cluster's next write.
+**What that first fix broke.** A model tester of it found two faults. Requests that etcd had ignored were counted without bound, so after 400 of them a quiet watch missed its last progress at the cutover. And the one repeat met the new watch while it was behind, so the client's request was never answered.
 
-**Rerun.** The tester's script gave no false progress in 11,078 watches.
+**Second fix.** The count holds an answer back only at the creation's own revision, and only if a new watch does not begin just past that. It is capped at the 129 responses that etcd can queue, and the new watch's first event clears it. A request is repeated for up to 2 s, until an answer has passed.
+
+**Cost.** After a watch of the past that has no event, on an idle cluster, an answer can take up to 129 round trips if as many requests were ignored before.
+
+**Rerun.** The first script gave no false progress in 11,078 watches, and none in 2,932 after the second fix. The other tester's two scripts pass.
 
 **Tests.** `oldetcd` `TestNoProgressPassesANewWatchsEvents`, which failed without the fix, and `TestRequestsThatGotNoAnswerHoldProgressBackOnlyForAWhile`.

@@ -8,7 +8,7 @@
 
 **Fix.** If a watch is refused for the relay's own login, the stream ends with `Unavailable`. The client resumes its watches on a new one, which gets a new login. That covers a stream that began before auth was enabled too.
 
-**Cost.** The stream's other watches resume, once for each token's life at most.
+**Cost.** The stream's other watches resume, once for each token's life at most. A model tester showed that a quiet one can then end as compacted, if another on that stream begins in the future, since stock etcd then gives no last progress. Its client is told. That stays, as the refusals were worse.
 
 **Rerun.** The tester's script passes with both kinds of token.
 

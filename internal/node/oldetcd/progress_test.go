@@ -22,11 +22,12 @@ func watchFrom(revision int64) *pb.WatchRequest {
 }
 
 // reordering is an idle member at revision 8, whose reply to a creation overtakes its answer to the request before.
+// It ignores the next request, since the new watch is still behind.
 type reordering struct{ lagging }
 
 func (reordering) Watch(s pb.Watch_WatchServer) error {
 	at := &pb.ResponseHeader{Revision: 8}
-	replies := [][]*pb.WatchResponse{nil, {{Header: at, Created: true}, progressAt(8), {Header: at, Events: []*mvccpb.Event{{Kv: &mvccpb.KeyValue{ModRevision: 2}}}}}, {progressAt(8)}}
+	replies := [][]*pb.WatchResponse{nil, {{Header: at, Created: true}, progressAt(8), {Header: at, Events: []*mvccpb.Event{{Kv: &mvccpb.KeyValue{ModRevision: 2}}}}}, nil, {progressAt(8)}}
 	for _, reply := range replies {
 		if _, err := s.Recv(); err != nil {
 			return err
@@ -66,9 +67,14 @@ func TestNoProgressPassesANewWatchsEvents(t *testing.T) {
 
 func TestRequestsThatGotNoAnswerHoldProgressBackOnlyForAWhile(t *testing.T) {
 	var p orderedProgress
-	create := func(at int64) {
-		p.sends(watchFrom(2))
-		require.False(t, p.misleads(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: at}, Created: true}))
+	create := func(from, at int64) {
+		p.sends(watchFrom(from))
+		require.False(t, p.misleads(&pb.WatchResponse{WatchId: 7, Header: &pb.ResponseHeader{Revision: at}, Created: true}))
+	}
+	ignore := func(requests int) {
+		for range requests {
+			p.sends(progressRequest())
+		}
 	}
 	repeats := func(at int64) (n int) {
 		for p.sends(progressRequest()); p.misleads(progressAt(at)); n++ {
@@ -76,15 +82,26 @@ func TestRequestsThatGotNoAnswerHoldProgressBackOnlyForAWhile(t *testing.T) {
 		}
 		return n
 	}
-	p.sends(progressRequest())
-	p.sends(progressRequest())
-	create(8)
+	ignore(2)
+	create(2, 8)
 	require.Equal(t, 2, repeats(8))
 	require.Zero(t, repeats(8))
-	create(8)
+	create(2, 8)
 	require.Zero(t, repeats(9), "a later revision follows the creation")
-	create(9)
+	create(2, 9)
 	require.Zero(t, repeats(9), "and ends all doubt")
+
+	ignore(1000)
+	for _, from := range []int64{0, 10} {
+		create(from, 9)
+		require.True(t, p.misleads(progressAt(8)), "it would resume before its start")
+		require.Zero(t, repeats(9), "it has no earlier event")
+	}
+	create(2, 9)
+	require.Equal(t, mostQueued, repeats(9))
+	create(2, 9)
+	require.False(t, p.misleads(&pb.WatchResponse{WatchId: 7, Events: []*mvccpb.Event{{}}}))
+	require.Zero(t, repeats(9), "its event was queued behind every early answer")
 
 	p.sends(watchFrom(2))
 	p.sends(progressRequest())

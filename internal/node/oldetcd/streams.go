@@ -61,17 +61,12 @@ func (r *Relay) Stream(leaving context.Context, client grpc.ServerStream, method
 		if err != nil {
 			return err
 		}
-		var progress orderedProgress
+		progress := orderedProgress{dropped: make(chan struct{}, 1)}
+		go progress.askAgain(ctx, requests)
 		go sendRequests(ctx, old, requests, progress.sends)
 		watches := freshWatches{after: map[int64]fleet.Revision{}}
 		go readRequests(ctx, client, method, requests, func(create *pb.WatchCreateRequest) { watches.ask(ctx, to, conn, create) })
-		isMeant := func(news *pb.WatchResponse) bool {
-			if progress.misleads(news) {
-				go enqueue(ctx, requests, progressRequest())
-				return false
-			}
-			return watches.amend(news)
-		}
+		isMeant := func(news *pb.WatchResponse) bool { return !progress.misleads(news) && watches.amend(news) }
 		replies := readAhead(ctx, func() (proto.Message, error) { return readReply(old, method, to.id, isMeant) })
 		refused, err := sendReplies(ctx, client, replies, func(arrived []proto.Message) error {
 			if err := cmp.Or(r.overtaken.check(client.Context(), arrived, time.Now()), to.checkOwnLogin(conn, arrived)); err != nil {

@@ -24,6 +24,8 @@
 
 **Cost.** Most blocked clusters now need `--no-backup`, or an override first: a leader that loses its followers usually appends an entry that it can't commit. Commands of earlier releases don't pass that flag on with a first order, and the HTTP API has none, so those need this release's command.
 
+**A hole in it.** A model tester of the fix lost every operator's disk and every volume, with the keepers off. The rebuilt ledger had never heard of those machines, and took their mirrors for gone with them, so the deletion destroyed the only copy of 20 writes. Such a mirror of an unproved cluster now counts as unread (`plan` `TestAMirrorOnAMachineThatARebuildForgotMayHoldWrites`, which failed first).
+
 **Too strict at first.** The rule also refused `--confirm-stopped`, which is documented to free the name and leave silent volumes be, and a test of that was given `--no-backup` to pass. That flag would also skip what can be stored. With the person's word and a silent copy, the deletion now needs only what is known to be committed, or all that was read if nothing is. The test is as it was.
 
 **Tests.** `operator` `TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor`, which was the expected failure; `plan` `TestABlockedClusterMayHoldWritesInAnyCopyThatIsNotGoneOrEmpty`; `admin` `TestARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore` and `TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore`; `acceptance` `TestAnUnprovedClustersLastWritesAreArchived` and `TestABlockedClusterWithNoCopyLeftIsDeleted`.

@@ -14,8 +14,10 @@ func (p *planner) heldByCopies() (h message.Held) {
 		if c.Mirror == "" {
 			c.Machine = p.Volumes[c.Volume].Where.Machine
 		}
+		// A rebuilt ledger knows no machine that has not called in, so one that it lacks may not have been removed.
+		forgotten := c.Mirror != "" && p.Cluster.Unproved != nil && p.Machines[c.Machine].ID == ""
 		switch disk, fault := p.shownBy(c); {
-		case p.mayYetBeRead(c), disk == nil && fault != nil && fault.Reason != fleet.Empty:
+		case p.mayYetBeRead(c), forgotten, disk == nil && fault != nil && fault.Reason != fleet.Empty:
 			h.Unknown = append(h.Unknown, c)
 		case disk != nil && disk.Log.Last.Compare(h.Last) > 0:
 			h.Last = disk.Log.Last

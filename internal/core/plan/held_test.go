@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,4 +37,17 @@ func TestABlockedClusterMayHoldWritesInAnyCopyThatIsNotGoneOrEmpty(t *testing.T)
 	require.Equal(t, []fleet.VolumeID{vol(2)}, unknown())
 	s.see(2, func(v *Seen) { v.Testimony.Fault = fleet.Refuse(fleet.Empty, "it was wiped") })
 	require.Empty(t, unknown())
+}
+
+func TestAMirrorOnAMachineThatARebuildForgotMayHoldWrites(t *testing.T) {
+	s := healthy(3)
+	s.strand(1, 2, 3)
+	s.Cluster.Mirrors = []fleet.Mirror{{ID: "last", Of: s.Cluster.Identity(s.Cluster.Members[0]), Keeper: "unheard of", State: fleet.InForce}}
+	mayHold := func() bool {
+		p := planner{Observation: s.Observation, next: s.Cluster}
+		return slices.ContainsFunc(p.heldByCopies().Unknown, func(c fleet.Copy) bool { return c.Mirror == "last" })
+	}
+	require.False(t, mayHold(), "its machine was removed")
+	s.Cluster.Unproved = &fleet.Block{Cause: fleet.Empty}
+	require.True(t, mayHold())
 }

@@ -6,7 +6,7 @@
 
 **Cause.** A snapshot has no entries to compare, and a sound one of the former owner's may lie past the archive's end. So neither its key nor its writer told a late one from one that the claim had compared.
 
-**Fix.** The note that a cluster agrees with the store now names the entry that was compared, and nothing is added until it is stored. A snapshot past that entry is refused as a base if anyone but the claimer stored it, and it was begun before or within 5 minutes of the claim. A former owner stops within one. Where the note is an earlier release's, a snapshot is still refused if the archive has its entry under another term. That covers restores, trial restores, and recoveries and overrides from the store. The refusal names the snapshot, and an older base serves once that is moved away.
+**Fix.** The note that a cluster agrees with the store now names the entry that was compared, and nothing is added until it is stored. A snapshot past that entry is refused as a base if anyone but the claimer stored it, and it was begun before the claim. A former owner asks whose the store is before it uploads one. If the snapshot has another installation's mark, 5 minutes are allowed for that one's clock. Where the note is an earlier release's, a snapshot is still refused if the archive has its entry under another term. That covers restores, trial restores, and recoveries and overrides from the store. The refusal names the snapshot, and an older base serves once that is moved away.
 
 **Not chosen.**
 
@@ -16,8 +16,13 @@
 | Go by the objects' times in the store | Moving a store changes them, and a snapshot that lands during the claim is compared, so it is sound |
 | Leave such a snapshot out of every listing | An agent of ddde32ba or fa634de9 marks nothing, so it may be the claimer's own. With no archive, a restore would then silently give less |
 
-**Cost.** One listing for each restore from a snapshot, and one read for each takeover. If the claimer still has agents of those two releases, their snapshots of its first 5 minutes are refused too.
+**Cost.** One listing for each restore from a snapshot, and one read for each takeover.
 
-**Limits.** It takes the two installations' clocks to be within 4 minutes of each other, unless the terms differ. An agent of an earlier release checks nothing when it restores.
+**Two regressions,** which a model tester of the claim found in the first form of this:
+
+- It allowed those 5 minutes for unmarked snapshots too. So it refused the claimer's own, if an agent of ddde32ba took one, and a rebuild from the archive stayed blocked. The wrong guess was that a former owner goes on for a minute, which holds only for segments.
+- A store that was too full for the note was not pruned. It is now, as after a failed upload: `TestAStoreThatTakesNoAgreementIsStillPruned`.
+
+**Open.** Unless the terms differ, an unmarked snapshot is taken if its time is after the claim. That takes a former owner whose clock is ahead, or one of 9e8158b, which never asks. Nothing in its record tells it from the claimer's own. Only the agent that restores checks, so `plan` and `restore` still point to a snapshot that is then refused, and an override from it does not open. To choose another base takes the agreement in every listing, which was not tried. An agent of an earlier release checks nothing. The expected failures are `TestAnUnmarkedSnapshotThatAFormerOwnerDatesAfterTheClaimIsRefused` and `TestASnapshotThatWouldBeRefusedIsNotOffered`.
 
 **Tests.** `backup` `TestNoRestoreBeginsFromASnapshotThatAFormerOwnerLeft`, which was an expected failure and has four more cases, and `TestASnapshotThatNoFormerOwnerCanHaveLeftIsRestored`; `agent` `TestNoRestoreTakesASnapshotThatCameAfterTheComparison`.

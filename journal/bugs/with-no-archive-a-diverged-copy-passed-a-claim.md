@@ -12,6 +12,8 @@
 
 **A snapshot with no such time.** An earlier release's has none, and nor does one whose last write bears none. It was passed on its term and index, which two copies share. It now counts as a doubt, like a log that does not reach back: the cluster is blocked, and its sealed log does not free it. That holds only in a store that was taken over, until the cluster first agrees with it, and not for a snapshot that this installation stored. So an upgrade alone blocks nothing.
 
+A model tester of the claim showed that to be untrue of the first form. With no archive, a claim of 0fae1978 notes no agreement until the next snapshot, so a fleet that was upgraded in between was blocked at its first backup. A takeover now leaves a second note, `taken-over-strictly-TIME`, and the doubt holds only with that. A claim that an earlier release made stands as that judged it: `TestAnUpgradeAfterAnEarlierReleasesClaimStopsNothing`.
+
 It costs a sound copy an override, if its original ran an earlier release and the store ends at a snapshot. That is so for most idle clusters even with the archive on. Two ways to spare them were read against the code and not built:
 
 | way | why not |

@@ -47,6 +47,9 @@ func (a *agent) takeBackup(ctx context.Context, req api.BackupRequest) (none fle
 	cluster := backup.Cluster{Name: req.Identity.Volume.Cluster(), UID: req.Identity.UID}
 	// A store that can't be listed is tried all the same, unless it may have another history.
 	if _, err := readStoreEnd(ctx, store, cluster, volume.DataDir(p.Volume)); isOtherHistory(err) || err != nil && !store.NeverDoubted(ctx, cluster) {
+		if errors.Is(err, errUnnoted) && ctx.Err() == nil { // the store may be full
+			a.prune(ctx, store.RetainSound, req, time.Now())
+		}
 		return none, err
 	}
 	if req.Routine && a.ArchiveEvery > 0 && backup.IsLarge(state.Bytes) {

@@ -258,6 +258,54 @@ func TestAnEarlierReleasesSnapshotStopsNothingInAStoreThatWasNotTakenOver(t *tes
 	require.NoError(t, errors.Join(flushed, backedUp))
 }
 
+// backedUpUnclaimed returns a cluster with no archive, and its snapshots, in a store that its installation has yet to claim.
+func backedUpUnclaimed(t *testing.T, snapshots int) (c *tenant, stored []fleet.Backup) {
+	w := newWorld(t)
+	m := w.newMachine()
+	m.ArchiveEvery = 0
+	claimInTurn(t, w, m.BackupURL, "original")
+	m.restartAgent("")
+	c = m.create("shop")
+	for range snapshots {
+		c.write(5)
+		stored = append(stored, must(m, api.TakeBackup, api.BackupRequest{Identity: c.id}))
+	}
+	return c, stored
+}
+
+func TestAnUpgradeAfterAnEarlierReleasesClaimStopsNothing(t *testing.T) {
+	c, stored := backedUpUnclaimed(t, 1)
+	editRecord(t, c.BackupURL, stored[0], asOfAnEarlierRelease)
+	claimInTurn(t, c.world, c.BackupURL, "renamed")
+	newer, _ := filepath.Glob(c.BackupURL + "/~operators/*/taken-over-strictly-*") // the pattern is valid
+	for _, note := range newer {
+		require.NoError(t, os.Remove(note))
+	}
+	c.restartAgent("")
+	c.eventually("it is backed up", func() bool {
+		_, err := call(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id})
+		require.NotEqual(t, fleet.RolledBack, fleet.ReasonOf(err))
+		return err == nil
+	})
+}
+
+func TestAStoreThatTakesNoAgreementIsStillPruned(t *testing.T) {
+	c, stored := backedUpUnclaimed(t, 2)
+	claimInTurn(t, c.world, c.BackupURL, "copy")
+	takeovers, _ := filepath.Glob(c.BackupURL + "/~operators/*/taken-over-2*") // the pattern is valid
+	require.Len(t, takeovers, 1)
+	note := string(c.id.UID) + ".agrees-copy-" + strings.TrimPrefix(filepath.Base(takeovers[0]), "taken-over-")
+	require.NoError(t, os.Mkdir(filepath.Join(c.BackupURL, "shop", note), 0o700))
+	c.restartAgent("")
+	c.eventually("the older snapshot is gone", func() bool {
+		_, err := call(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id, Keep: 1})
+		require.Error(t, err)
+		_, err = os.Stat(filepath.Join(c.BackupURL, stored[0].Key))
+		return errors.Is(err, os.ErrNotExist)
+	})
+	require.FileExists(t, filepath.Join(c.BackupURL, stored[1].Key))
+}
+
 func TestAnInstallationGoesOnFromItsOwnSnapshotThoughThatHasNoTime(t *testing.T) {
 	flushed, backedUp, _ := compareWithATwinsSnapshot(t, func(record map[string]any) { delete(record, "lastTimed") }, "copy", "original")
 	require.NoError(t, errors.Join(flushed, backedUp))

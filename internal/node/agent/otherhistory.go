@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -20,7 +21,10 @@ import (
 // clockSkew is how far two installations' clocks are taken to differ at most.
 const clockSkew = 2 * time.Second
 
-var errUnwritten = errors.New("the log does not show the committed entry yet")
+var (
+	errUnwritten = errors.New("the log does not show the committed entry yet")
+	errUnnoted   = errors.New("the log goes on from the store, which took no note of that")
+)
 
 // otherHistory is definite with Diverged. With Behind, the member may only be lagging, or too new to compare, or a clock may
 // be wrong. RolledBack is for the last two in a store that was taken over, where the operators block the cluster for them too.
@@ -57,7 +61,9 @@ func readStoreEnd(ctx context.Context, store *backup.Store, c backup.Cluster, di
 	if fleet.ReasonOf(err) == fleet.Diverged {
 		_ = store.NoteOtherHistory(ctx, c, end.newest()) // or in the next round
 	} else if err == nil {
-		err = store.NoteSameHistory(ctx, c, end.newest()) // before anything is added, so that it shows what came later
+		if err = store.NoteSameHistory(ctx, c, end.newest()); err != nil { // before anything is added, so that it shows what came later
+			err = fmt.Errorf("%w: %w", errUnnoted, err)
+		}
 	}
 	return end, err
 }
@@ -174,6 +180,9 @@ func agreesWithSnapshot(ctx context.Context, store *backup.Store, c backup.Clust
 			return otherHistory(fleet.Diverged, c, b.Applied)
 		}
 		return nil
+	}
+	if strictly, err := store.WasTakenOverStrictly(ctx); !strictly {
+		return err
 	}
 	doubted, err := store.MayEndOtherHistory(ctx, c, b.Applied)
 	if doubted {

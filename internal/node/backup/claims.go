@@ -60,7 +60,26 @@ func (w *writer) takeovers() string { return operatorsPrefix(w.fleet) + "taken-o
 
 // noteTakeover says that the store is being taken from another installation.
 func (s *Store) noteTakeover(ctx context.Context, why string) error {
-	return s.send(ctx, s.writer.takeovers()+time.Now().UTC().Format(claimName), strings.NewReader(why), int64(len(why)))
+	name := time.Now().UTC().Format(claimName)
+	for _, prefix := range []string{s.writer.strictTakeovers(), s.writer.takeovers()} {
+		if err := s.send(ctx, prefix+name, strings.NewReader(why), int64(len(why))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *writer) strictTakeovers() string { return w.takeovers() + "strictly-" }
+
+// WasTakenOverStrictly is false if an earlier release made the last takeover. That passed any snapshot on its term
+// and index, and has let the clusters serve since.
+func (s *Store) WasTakenOverStrictly(ctx context.Context) (bool, error) {
+	takeover, err := s.newestTimed(ctx, s.writer.takeovers())
+	if takeover == "" {
+		return false, err
+	}
+	notes, err := s.objects(ctx, s.writer.strictTakeovers()+takeover)
+	return len(notes) > 0, err
 }
 
 // WasTakenOver reports whether that has ever happened.

@@ -3,12 +3,14 @@ package backup
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
 	"requorum/internal/node/walfile"
 )
 
@@ -97,6 +99,9 @@ func TestNoRestoreBeginsFromASnapshotThatAFormerOwnerLeft(t *testing.T) {
 				putEntries(t, s, at(1, 10), test.archived, 11, "ours")
 			}
 			theirs := putAt(t, former, c, test.left.Term, test.left.Index, nil)
+			if test.agreed && test.writer == "" { // it asked whose the store was before its upload
+				theirs.At = compared.At
+			}
 			text, err := json.Marshal(record{Backup: theirs, StoredBy: test.writer})
 			require.NoError(t, err)
 			require.NoError(t, former.write(t.Context(), theirs.Key+recordSuffix, text))
@@ -110,6 +115,35 @@ func TestNoRestoreBeginsFromASnapshotThatAFormerOwnerLeft(t *testing.T) {
 	}
 }
 
+// leaveSnapshot stores one of entry 15 that was begun at a time.
+func leaveSnapshot(t *testing.T, s *Store, begun time.Time) fleet.Backup {
+	b, err := s.put(t.Context(), Cluster{"shop", "u"}, record{Backup: fleet.Backup{Applied: at(1, 15), At: begun.UTC()}}, bytes.NewReader(nil))
+	require.NoError(t, err)
+	return b
+}
+
+func TestAnUnmarkedSnapshotThatAFormerOwnerDatesAfterTheClaimIsRefused(t *testing.T) {
+	s, former := takenOver(t)
+	require.NoError(t, s.NoteSameHistory(t.Context(), Cluster{"shop", "u"}, at(1, 10)))
+	var result error
+	if checkFrom(t, s, leaveSnapshot(t, former, time.Now().Add(time.Second))) == nil {
+		result = errors.New("the former owner's snapshot is taken")
+	}
+	known.Bug{Name: "an-unmarked-snapshot-passes-for-the-claimers", Symptom: "snapshot is taken"}.Always(t, result)
+}
+
+func TestASnapshotThatWouldBeRefusedIsNotOffered(t *testing.T) {
+	s, former := takenOver(t)
+	c := Cluster{"shop", "u"}
+	require.NoError(t, s.NoteSameHistory(t.Context(), c, at(1, 10)))
+	leaveSnapshot(t, former, time.Now().Add(-time.Hour))
+	var result error
+	if checkFrom(t, s, listed(t, s, c)[0]) != nil {
+		result = errors.New("the newest snapshot is one that is refused")
+	}
+	known.Bug{Name: "a-plan-offers-a-snapshot-that-is-refused", Symptom: "one that is refused"}.Always(t, result)
+}
+
 func TestASnapshotThatNoFormerOwnerCanHaveLeftIsRestored(t *testing.T) {
 	s, unmarked := takenOver(t)
 	c := Cluster{"shop", "u"}
@@ -117,11 +151,9 @@ func TestASnapshotThatNoFormerOwnerCanHaveLeftIsRestored(t *testing.T) {
 	require.NoError(t, s.NoteSameHistory(t.Context(), c, at(1, 10)))
 	require.NoError(t, checkFrom(t, s, putAt(t, unmarked, c, 1, 5, nil)), "it is from before the compared entry")
 
-	later, err := unmarked.put(t.Context(), c, record{Backup: fleet.Backup{Applied: at(1, 12), At: time.Now().Add(lateSnapshots).UTC()}}, bytes.NewReader(nil))
-	require.NoError(t, err)
-	require.NoError(t, checkFrom(t, s, later), "an agent of an earlier release took it for the claimer")
+	require.NoError(t, checkFrom(t, s, putAt(t, unmarked, c, 1, 12, nil)), "an agent of an earlier release took it for the claimer")
 
-	left := putAt(t, unmarked, c, 1, 15, nil)
+	left := leaveSnapshot(t, unmarked, time.Now().Add(-time.Hour))
 	original := openAs(t, s.dir, "fleet", "original")
 	require.NoError(t, original.Claim(t.Context(), "the copy is given up"))
 	require.NoError(t, original.NoteSameHistory(t.Context(), c, left.Applied))

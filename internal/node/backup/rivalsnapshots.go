@@ -14,8 +14,9 @@ import (
 // A former owner can leave a snapshot too. That has no entries to compare, and the claimer's segments may go on from its
 // term and index. But the claimer has compared all that the store had, and has noted where that ended.
 
-// lateSnapshots bounds how long after a takeover a former owner begins one, by its own clock.
-const lateSnapshots = ownerTrusted + 4*time.Minute
+// A former owner asks whose the store is before it uploads one, so that was begun before the takeover.
+// lateSnapshots allows for its clock, where its mark shows that it is not the claimer.
+const lateSnapshots = 5 * time.Minute
 
 // agreement is what NoteSameHistory stores.
 type agreement struct {
@@ -38,6 +39,8 @@ func (s *Store) checkBase(ctx context.Context, c Cluster, base fleet.Backup) err
 	stored, err := s.recordOf(ctx, base)
 	if err != nil || stored.StoredBy == since.By {
 		return err
+	} else if stored.StoredBy == "" && base.At.After(since.Takeover) { // the claimer may have agents of an earlier release too
+		return nil
 	}
 	return fleet.Refuse(fleet.Diverged, "%s stored %s after %s had claimed the store and compared %s with it, so that snapshot may be of another history. Move it out of the store",
 		writerOf(stored.StoredBy), base.Key, writerOf(since.By), c.Name)

@@ -1,0 +1,15 @@
+# One agent's hung disk kept a recovered cluster on one voter
+
+**Found by** a model tester of the core. After a hot recovery both other members rejoined as learners, and the syncs of one's agent hung. Neither learner was promoted or replaced in three minutes.
+
+**Cause.** The second voter must be mirrored first (rule 15). The agent saves a mirror's note before it tells its member, so the member never heard of it, and only the member's word can make a mirror count as broken. No proposal was on record, so the wait for a promotion was not timed. The same learner was picked in every pass. A learner whose agent was dead had the same effect.
+
+**Still open.** The change below mended the tester's case in 3 runs of 3. It is left out because the seeded simulation had not finished on it.
+
+**The attempt.** A lone voter's learner that has not heard of its mirror, or whose agent is out of reach, counts as stalled. After 5 s the next learner gets its turn, and after a minute it is replaced. Rule 15 is as it was.
+
+**An option that lost.** Timing the whole wait for cover would replace sound learners, one after another, while keepers fail or none has room.
+
+**Its cost.** If its agent is away for over a minute, a lone voter's only learner is copied anew. Its volume stays until the cluster is whole and compared.
+
+**Test.** `plan` `TestALearnerThatTakesNoMirrorHoldsUpNoOther` is an expected failure.

@@ -12,6 +12,16 @@
 
 **Tests.** `TestABusyCopyGivesABackupOnlyIfItHasLeftNoWriteOut`, which failed first, `adopter` `TestOnlyARevisionThatBothHaveWholeCanDiffer`, and the tester's case.
 
-**Cost.** One more entry in the old log, or a short watch of each cluster. The operator must reach the copy's client ports, as it must for the cutover.
+**Cost.** Two more entries in the old log, and for a busy one a short watch of each cluster. The operator must reach the copy's client ports, as it must for the cutover.
 
 **Limit.** A history that repeats exactly, such as the same put and deletion over and over, hides a shortfall of whole rounds from one look.
+
+## The fix let one cut-off old follower stop every backup
+
+**Found by** a model tester of adoption. With three old members that have auth, one writing client and one follower cut off from its peers, each `backup` exited 3 after 30 s. No data was lost.
+
+**Cause.** The new check called the old cluster through the client that goes round its endpoints, and began again after any failure. One try then needed three good calls in a row there: the member list, a login and the watch. One of them always landed on the cut-off member. An idle cluster needed two member lists in a row.
+
+**Fix.** The check asks only the leader that gave the goal, so a try needs one call at any endpoint, as it did before. It now always commits its barrier before it watches, so a leader that has been lost since then costs 3 s and not a watch's 8 s.
+
+**Tests.** `adopter` `TestAnOldFollowerThatIsCutOffStopsNoBackup`, which failed first for both an idle and a busy cluster, and both testers' cases.

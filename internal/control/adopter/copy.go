@@ -86,18 +86,19 @@ func (a *Adopter) awaitFed(ctx context.Context, r adoption.Record) (err error) {
 	old := a.oldClusterOf(r)
 	defer old.close()
 	var goal adoption.Reach
+	var leader oldMember
 	var doubted bool
 	for again := true; again; again = pace.Sleep(ctx, retryAfter) {
 		state, failure := a.stateOf(ctx, r)
 		if failure == nil && state.Copy == nil {
 			return nil
 		} else if failure == nil && goal.Index == 0 {
-			goal, failure = old.goesOnFrom(ctx, state)
+			goal, leader, failure = old.goesOnFrom(ctx, state)
 		}
 		if failure == nil && reachOf(state).Index >= goal.Index && !reachOf(state).Covers(goal) {
 			failure = differs(state, goal)
 		} else if failure == nil && reachOf(state).Covers(goal) {
-			if failure = a.checkAlike(ctx, r, old, goal, state.Revision); failure != nil && !errors.As(failure, new(fatal)) {
+			if failure = a.checkAlike(ctx, r, leader, state.Revision); failure != nil && !errors.As(failure, new(fatal)) {
 				goal, doubted = adoption.Reach{}, false // the old cluster may be idle by now, with that revision compacted
 			}
 		}
@@ -126,15 +127,22 @@ func differs(state api.CopyState, old adoption.Reach) fatal {
 		state.Revision, state.Copy.At.Index, old.Revision, old.Index)}
 }
 
-// goesOnFrom returns how far the old cluster has come, if that can be from where its copy was just before.
-func (o *oldCluster) goesOnFrom(ctx context.Context, state api.CopyState) (none adoption.Reach, _ error) {
-	now, err := o.committed(ctx)
-	if err != nil {
-		return none, err
-	} else if !reachOf(state).LeadsTo(now) {
-		return none, differs(state, now)
+// goesOnFrom returns how far the old cluster has come, if that can be from where its copy was just before, and the leader that said so.
+func (o *oldCluster) goesOnFrom(ctx context.Context, state api.CopyState) (none adoption.Reach, leader oldMember, _ error) {
+	listed, err := o.members(ctx)
+	if err == nil {
+		leader, err = o.leader(ctx, listed)
 	}
-	return now, nil
+	if err != nil {
+		return none, leader, err
+	}
+	now, err := leader.committed(ctx)
+	if err != nil {
+		return none, leader, err
+	} else if !reachOf(state).LeadsTo(now) {
+		return none, leader, differs(state, now)
+	}
+	return now, leader, nil
 }
 
 // checkHistory is due once a seat has been added, since a restore of the old cluster ends the earlier ones, and after an override of the copy.
@@ -145,7 +153,7 @@ func (t *attempt) checkHistory(ctx context.Context) error {
 	}
 	state, err := t.send(ctx, nil)
 	if err == nil && state.Copy != nil {
-		_, err = t.old.goesOnFrom(ctx, state)
+		_, _, err = t.old.goesOnFrom(ctx, state)
 	}
 	if err == nil {
 		t.checked = &history

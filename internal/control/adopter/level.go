@@ -15,13 +15,12 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// checkAlike fails unless a copy that has passed goal with this revision has left no write out. One that has
+// checkAlike fails unless a copy that has passed a goal with this revision has left no write out. One that has
 // gets to the goal's revision with a later write, and from then on each of its revisions names another write.
-func (a *Adopter) checkAlike(ctx context.Context, r adoption.Record, old *oldCluster, goal adoption.Reach, revision fleet.Revision) error {
-	if revision == goal.Revision {
-		if now, err := old.committed(ctx); err != nil || now.Revision == revision { // there has been no later write
-			return err
-		}
+// It asks only the old leader, since a call at any endpoint may land on a member that is cut off.
+func (a *Adopter) checkAlike(ctx context.Context, r adoption.Record, leader oldMember, revision fleet.Revision) error {
+	if now, err := leader.committed(ctx); err != nil || now.Revision == revision { // there has been no later write
+		return err
 	}
 	if err := os.MkdirAll(a.Scratch, 0o700); err != nil {
 		return err
@@ -36,11 +35,7 @@ func (a *Adopter) checkAlike(ctx context.Context, r adoption.Record, old *oldClu
 		return err
 	}
 	defer fresh.Close()
-	client, err := old.any()
-	if err != nil {
-		return err
-	}
-	return compareRevision(ctx, client, fresh, revision)
+	return compareRevision(ctx, leader.client, fresh, revision)
 }
 
 // compareRevision is fatal only if both clusters have all that a revision changed, and that differs.

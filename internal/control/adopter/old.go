@@ -280,22 +280,15 @@ func (m oldMember) barrier(ctx context.Context) (oldMember, error) {
 }
 
 // committed returns a revision that is after every write so far, and an entry that is after that revision's.
-func (o *oldCluster) committed(ctx context.Context) (none adoption.Reach, _ error) {
-	listed, err := o.members(ctx)
-	if err != nil {
-		return none, err
-	}
-	leader, err := o.leader(ctx, listed)
-	if err == nil {
-		leader, err = leader.barrier(ctx)
-	}
+func (m oldMember) committed(ctx context.Context) (none adoption.Reach, _ error) {
+	m, err := m.barrier(ctx)
 	if err != nil {
 		return none, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	later, err := leader.again(ctx) // one reply's figures are not read together
-	return adoption.Reach{Index: fleet.Index(later.GetRaftIndex()), Revision: fleet.Revision(leader.Header.Revision)}, err
+	later, err := m.again(ctx) // one reply's figures are not read together
+	return adoption.Reach{Index: fleet.Index(later.GetRaftIndex()), Revision: fleet.Revision(m.Header.Revision)}, err
 }
 
 // mayTakeWrites reports whether a cluster that answers is not seen to be fenced. One that is fenced can log nobody in.

@@ -10,7 +10,7 @@
 
 **Not chosen.** To check before each routine snapshot. The archive would go on without it, and a copy that only lags would get none.
 
-**What remains.** [The known cause is gone](a-copy-denied-what-an-earlier-etcd-allowed.md). For any other, what was stored before the check can be restored until the copy is deleted, and lacks those writes. Copies that differ with no gap in their revisions are found only by the cutover. `TestACopysArchiveHasAWriteThatTheCopyAppliedDifferently` is the expected failure.
+**What remains.** [The known cause](a-copy-denied-what-an-earlier-etcd-allowed.md) is still there. What was stored before the check can be restored until the copy is deleted, and lacks those writes. Copies that differ with no gap in their revisions are found only by the cutover. `TestACopysArchiveHasAWriteThatTheCopyAppliedDifferently` is the expected failure.
 
 **Cost.** One entry in the old log every 10 minutes. An adoption that ends in this way names no key. While a copy lags by over 30 s, the check holds up the looks at the old cluster for that long.
 

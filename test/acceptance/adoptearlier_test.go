@@ -14,7 +14,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,7 +22,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -49,13 +47,6 @@ func earlier(t *testing.T, program, version string) string {
 	dir, err := buildEarlier()
 	require.NoError(t, err)
 	return filepath.Join(dir, program+"-"+version)
-}
-
-// mislabelled returns that release of 3.5 under the number of one that denies those transactions, so that its copy differs.
-func mislabelled(t *testing.T) string {
-	program := filepath.Join(t.TempDir(), "etcd")
-	must(t, exec.Command("sh", "-c", `LC_ALL=C sed "s/$1/3.5.99/g" "$0" > "$2" && chmod +x "$2"`, earlier(t, "etcd", etcd35), regexp.QuoteMeta(etcd35), program))
-	return program
 }
 
 var adoptMB = flag.Int("adopt-mb", 8, "the size of the database in TestAdoptEarlierVersions")
@@ -111,7 +102,7 @@ func (o *oldCluster) fill(bytes int) {
 
 func TestAdoptionRefusesWhatWouldBeLost(t *testing.T) {
 	t.Parallel()
-	program := mislabelled(t)
+	program := earlier(t, "etcd", etcd35)
 	u := up(t, emptyFleet)
 	withV2 := u.startOld(program, 1, false, "--enable-v2")
 	v2 := func(method string) {
@@ -187,10 +178,10 @@ func (u user) restoreCopy(old *oldCluster, revision int64) *clientv3.Client {
 	return u.dial(tenant.Endpoints, config, "")
 }
 
-// That etcd lets a user who may only write ask for the previous value, and the copy's etcd denies that as it applies it.
+// etcd 3.5.16 lets a user who may only write ask for the previous value, and the copy's etcd denies that as it applies it.
 func TestACopysArchiveHasAWriteThatTheCopyAppliedDifferently(t *testing.T) {
 	t.Parallel()
-	program := mislabelled(t)
+	program := earlier(t, "etcd", etcd35)
 	u := up(t, emptyFleet)
 	old, blind := u.followWithBlindUser(program)
 	written, err := blind.Txn(t.Context()).Then(clientv3.OpPut("blind", "", clientv3.WithPrevKV())).Commit()
@@ -200,7 +191,7 @@ func TestACopysArchiveHasAWriteThatTheCopyAppliedDifferently(t *testing.T) {
 
 func TestABusyCopyGivesABackupOnlyIfItHasLeftNoWriteOut(t *testing.T) {
 	t.Parallel()
-	program := mislabelled(t)
+	program := earlier(t, "etcd", etcd35)
 	u := up(t, emptyFleet)
 	old, blind := u.followWithBlindUser(program)
 	writing, stop := context.WithCancel(t.Context())
@@ -225,29 +216,6 @@ func TestABusyCopyGivesABackupOnlyIfItHasLeftNoWriteOut(t *testing.T) {
 		}
 	})
 	require.False(t, passed.Load(), "a backup lacks an acknowledged write")
-}
-
-func TestACopyTakesTheTransactionsThatAnEarlierEtcdAllowed(t *testing.T) {
-	t.Parallel()
-	program := earlier(t, "etcd", etcd35)
-	u, ctx := up(t, emptyFleet), t.Context()
-	old, blind := u.followWithBlindUser(program)
-	lease, err := old.root.Grant(ctx, 300)
-	require.NoError(t, err)
-	_, err = old.root.Put(ctx, "roots", "", clientv3.WithLease(lease.ID))
-	require.NoError(t, err)
-	_, err = blind.Txn(ctx).Then(clientv3.OpPut("denied", "", clientv3.WithPrevKV())).Commit()
-	require.ErrorIs(t, err, rpctypes.ErrPermissionDenied)
-	written, err := blind.Txn(ctx).Then(
-		clientv3.OpPut("blind", "", clientv3.WithPrevKV()), clientv3.OpPut("app/leased", "", clientv3.WithLease(lease.ID)),
-		clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut("nested", "")}, nil),
-	).Commit()
-	require.NoError(t, err)
-
-	restored := u.restoreCopy(old, written.Header.Revision)
-	require.NoError(t, u.lacks(restored, "blind"))
-	require.Error(t, u.lacks(restored, "denied"))
-	u.run("adopt", "cutover", "shop") // which compares all keys
 }
 
 // Kubernetes runs on stock etcd. Its API server is restarted at the new address, and then never again.

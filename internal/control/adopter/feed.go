@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coreos/go-semver/semver"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"requorum/internal/core/adoption"
@@ -45,8 +44,6 @@ type batch struct {
 	last     adoption.Link
 	requests [][]byte
 	bytes    int
-	// unchecked is set only if a request has such a part, since it costs the copy one more entry.
-	unchecked adoption.Unchecked
 }
 
 // add takes nil for a request that changes nothing.
@@ -58,11 +55,7 @@ func (b *batch) add(r *pb.InternalRaftRequest, mark adoption.Mark) error {
 }
 
 // send gives requests to the copy's leader, and notes how the copy stands after them.
-func (t *attempt) send(ctx context.Context, requests [][]byte) (api.CopyState, error) {
-	return t.sendBatch(ctx, batch{requests: requests})
-}
-
-func (t *attempt) sendBatch(ctx context.Context, b batch) (state api.CopyState, err error) {
+func (t *attempt) send(ctx context.Context, requests [][]byte) (state api.CopyState, err error) {
 	t.copy.calling.Lock()
 	defer t.copy.calling.Unlock()
 	c := t.cluster(t.name)
@@ -71,12 +64,7 @@ func (t *attempt) sendBatch(ctx context.Context, b batch) (state api.CopyState, 
 	err = errors.New("the new cluster has no voter yet")
 	for i, m := range slices.Concat(voters[first:], voters[:first]) {
 		call, cancel := context.WithTimeout(ctx, feedTimeout)
-		req := api.FeedCopyRequest{Identity: c.Identity(m), Requests: b.requests, Unchecked: b.unchecked}
-		state, err = api.FeedCopy.Call(call, t.Members, m.Address.Control, req)
-		if fleet.ReasonOf(err) == fleet.Invalid && b.unchecked.PutOptions { // a member that has yet to be upgraded can't read that
-			req.Unchecked = adoption.Unchecked{}
-			state, err = api.FeedCopy.Call(call, t.Members, m.Address.Control, req)
-		}
+		state, err = api.FeedCopy.Call(call, t.Members, m.Address.Control, api.FeedCopyRequest{Identity: c.Identity(m), Requests: requests})
 		cancel()
 		if err == nil {
 			t.copy.leader = m.Volume
@@ -135,7 +123,7 @@ func (t *attempt) feed(ctx context.Context) error {
 			case <-t.tap.news:
 			case <-ctx.Done():
 			}
-		} else if _, err := t.sendBatch(ctx, b); err != nil {
+		} else if _, err := t.send(ctx, b.requests); err != nil {
 			pace.Sleep(ctx, reviewEvery)
 		}
 	}
@@ -148,7 +136,7 @@ func (t *attempt) gather(ctx context.Context, b *batch, c adoption.Copy) error {
 		return nil
 	}
 	b.last = c.Link
-	entries, unchecked := t.tap.next(c.At.Index), uncheckedBy(t.claimed.Version)
+	entries := t.tap.next(c.At.Index)
 	for i, e := range entries {
 		r, refusal := translate(e.Data)
 		if refusal != nil {
@@ -162,22 +150,8 @@ func (t *attempt) gather(ctx context.Context, b *batch, c adoption.Copy) error {
 				return err
 			}
 		}
-		if etcddb.HasUnchecked(r, unchecked) {
-			b.unchecked = unchecked
-		} else if unchecked.PutOptions && changesUsers(r) { // a batch's transactions are judged by the users before it
-			break
-		}
 	}
 	return nil
-}
-
-// uncheckedBy goes by the releases of etcd that added each check.
-func uncheckedBy(version string) adoption.Unchecked {
-	v, err := semver.NewVersion(version)
-	before := func(of35, of36 int64) bool {
-		return err == nil && v.Major == 3 && (v.Minor == 5 && v.Patch < of35 || v.Minor == 6 && v.Patch < of36)
-	}
-	return adoption.Unchecked{PutOptions: before(30, 11), Nested: before(28, 9)}
 }
 
 // translate returns the request in an old entry, or nil if it changes nothing that the copy keeps.

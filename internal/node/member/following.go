@@ -17,7 +17,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
@@ -104,9 +103,6 @@ func (m *member) feedCopy(ctx context.Context, req api.FeedCopyRequest) (none ap
 	} else if !m.node.leads() || m.gate.Shut() != nil {
 		return none, fleet.Refuse(fleet.NotLeader, "%s does not lead an open generation", m.Identity.Volume)
 	}
-	if err := m.allowAsOld(ctx, req.Requests, req.Unchecked); err != nil {
-		return none, err
-	}
 	for _, data := range req.Requests {
 		if ttl := leaseRequest(data).GetLeaseGrant().GetTTL(); ttl > 0 && ttl <= lease.MaxLeaseTTL {
 			if err := m.awaitLeaseBound(ctx, time.Duration(ttl)*time.Second); err != nil {
@@ -134,23 +130,6 @@ func (m *member) feedCopy(ctx context.Context, req api.FeedCopyRequest) (none ap
 		}
 	}
 	return state, nil
-}
-
-// allowAsOld rewrites the transactions that the old cluster allowed, and this etcd may deny. The entries then say all that a
-// replay needs. The copy takes a request only right after those before it, so it finds the users as the barrier has left them.
-func (m *member) allowAsOld(ctx context.Context, requests [][]byte, u adoption.Unchecked) error {
-	if u == (adoption.Unchecked{}) {
-		return nil
-	}
-	err := m.node.Barrier(ctx)
-	for i := 0; i < len(requests) && err == nil; i++ {
-		r := new(pb.InternalRaftRequest)
-		if err = proto.Unmarshal(requests[i], r); err == nil && etcddb.HasUnchecked(r, u) {
-			etcddb.AllowAsOlder(r, u, m.node.AuthStore(), m.lessor)
-			requests[i], err = proto.Marshal(r)
-		}
-	}
-	return err
 }
 
 // proposeFed names its term, so that no other leader is passed the request. Nothing fed can then come between an opening's check and its entry.

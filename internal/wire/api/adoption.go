@@ -76,8 +76,6 @@ type Adopting struct {
 type FeedCopyRequest struct {
 	Identity fleet.Identity `json:"identity"`
 	Requests [][]byte       `json:"requests"`
-	// Unchecked is what the old cluster did not check of their transactions. If it is set, only the last request may change the users.
-	Unchecked adoption.Unchecked `json:"unchecked,omitzero"`
 }
 
 // CopyState has no Copy once the cluster has opened.

@@ -24,6 +24,6 @@ One URL in common is enough, so a member that lags, restarts or has moved still 
 - One that lists its members only after a login. It is sent the password, and takes calls only if it accepts the same logins. A repeat of `adopt start` logs in, so it does tell.
 - Any, at a new member of an earlier release, which refuses the new field.
 
-**Cost.** One more call for each connection. If every old member changes its peer URL in the seconds in which there is no seat, no new connection is made, and the adoption must be started again.
+**Cost.** One more call for each connection. If every old member changes its peer URL while there is no seat, [no new connection is made](an-old-cluster-with-new-peer-urls-is-a-stranger.md), and the adoption must be started again.
 
 **Tests.** `oldetcd` `TestAnotherClusterAtAnOldMembersAddressGetsNoCall`, with two more cases, and `TestAnOldMemberGetsCallsThoughItsPeersHaveChanged`; `adopter` `TestTheURLsOfTwoClustersWithOneIDAreRefused`, `TestAnAdoptionCallsNoOtherClusterWithItsOldClustersID` and `TestMembersAreToldTheOldClustersPeers`. `oldetcd` `TestAnEtcdThatCannotBeToldByItsPeersGetsNoCall` is the expected failure for the first two limits.

@@ -3,8 +3,10 @@ package adopter
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -13,6 +15,7 @@ import (
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 )
 
@@ -59,6 +62,37 @@ func TestAnAdoptionCallsNoOtherClusterWithItsOldClustersID(t *testing.T) {
 		_, err := old.members(t.Context())
 		require.NoError(c, err)
 	})
+}
+
+func TestAnOldClusterIsCalledThoughItHasOnlyNewPeerURLsAndNoSeat(t *testing.T) {
+	t.Parallel()
+	moved := startLone(t)
+	r := moved.record
+	r.Stage = adoption.Following
+	s := startShop(t, r, api.CopyState{Copy: new(adoption.Copy)})
+	call := func() error { // on a new connection, as after a restart
+		old := s.oldClusterOf(s.cached("shop").Record)
+		defer old.close()
+		client, err := old.any()
+		if err == nil { // the client's own call would wait, and not say why
+			_, err = pb.NewClusterClient(client.ActiveConnection()).MemberList(t.Context(), &pb.MemberListRequest{}, grpc.WaitForReady(false))
+		}
+		return err
+	}
+	patiently(t, func(c *assert.CollectT) { require.NoError(c, call()) })
+
+	member := moved.Server.Cluster().Members()[0]
+	member.PeerURLs = []string{"http://elsewhere.invalid:2380"}
+	patiently(t, func(c *assert.CollectT) {
+		_, err := moved.Server.UpdateMember(t.Context(), *member)
+		require.NoError(c, err)
+	})
+	bug := known.Bug{Name: "an-old-cluster-with-new-peer-urls-is-a-stranger", Symptom: "has only its ID in common"}
+	err := call()
+	for end := time.Now().Add(adoption.Patience); err != nil && !strings.Contains(err.Error(), bug.Symptom) && time.Now().Before(end); { // a slow try says nothing
+		err = call()
+	}
+	bug.Always(t, err)
 }
 
 func TestMembersAreToldTheOldClustersPeers(t *testing.T) {

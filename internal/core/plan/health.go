@@ -44,6 +44,8 @@ func (p *planner) ailment(m fleet.Member, quorum *message.MemberState) string {
 		return "its agent has long been unable to read its volume"
 	case p.lasted(p.sickness(m, quorum)):
 		return "it has long been far slower than the others"
+	case p.stuck(m, quorum) && p.takesNoMirror(m):
+		return "its agent has long been unable to give it a mirror"
 	case p.stuck(m, quorum):
 		return "it is behind, and neither closes the gap nor receives a copy"
 	case p.lasted(p.hang(m, stuckGrace)):
@@ -54,7 +56,7 @@ func (p *planner) ailment(m fleet.Member, quorum *message.MemberState) string {
 
 // observeAilments times what a member may be replaced for. quorum is nil if this pass has no proof of one.
 func (p *planner) observeAilments(m fleet.Member, quorum *message.MemberState) {
-	p.observe(p.refusal(m, quorum), p.readFailure(m, quorum), p.sickness(m, quorum), p.stall(m, quorum))
+	p.observe(p.refusal(m, quorum), p.readFailure(m, quorum), p.sickness(m, quorum), p.stall(m, quorum), p.rewriting(m, quorum))
 }
 
 // ableWithout are the other voters that could make a quorum at no cost to the clients.
@@ -135,7 +137,7 @@ func (p *planner) stall(m fleet.Member, quorum *message.MemberState) watch {
 	}
 	gap := quorum.Commit - min(s.Member.Applied, quorum.Commit)
 	// One that is all but a voter may hear the leader and never be heard, so keeping up is then not enough.
-	due := p.next.Proposal != nil && p.next.Proposal.CaughtUp == m.ID
+	due := p.next.Proposal != nil && p.next.Proposal.CaughtUp == m.ID || p.takesNoMirror(m)
 	if m.Role == fleet.Joining || gap == 0 && !due {
 		return watch{}
 	}
@@ -206,6 +208,18 @@ func (p *planner) hang(m fleet.Member, grace time.Duration) watch {
 	s := p.Volumes[m.Volume]
 	exists := p.holds(m) && s.Agent.Running
 	return p.watchOf(unanswered, m.Volume, exists && s.Member == nil && !s.BadCertificate && !s.Vouched, grace)
+}
+
+// rewriting holds once this pass has asked for a joiner's rewrite. That waits for no turn, and on a hung disk it never fails.
+func (p *planner) rewriting(m fleet.Member, quorum *message.MemberState) watch {
+	bytes, _ := p.bootBytes()
+	asked := slices.ContainsFunc(p.out.Steps, func(s Step) bool { return s.Volume == m.Volume && s.Rewrite != nil })
+	w := p.watchOf(unanswered, m.Volume, asked, stuckGrace+timeFor(bytes, bootBytesPerSecond))
+	w.Progress[0] = uint64(m.ID) // the process that follows has a wait of its own
+	if quorum == nil {
+		w.holds = unknown
+	}
+	return w
 }
 
 // barren holds while members that should be able to commit fail to. Whom they name as

@@ -117,7 +117,7 @@ func (p *planner) wantedChange(quorum message.MemberState) *fleet.Proposal {
 		if s := p.Volumes[m.Volume]; s.placed() && p.holds(*m) && p.freeURL(quorum, s) {
 			return &fleet.Proposal{Change: fleet.Change{Kind: fleet.UpdateURL, Member: m.ID, URLs: []string{s.Agent.Address.PeerURL()}}}
 		}
-		if peer.Learner && (learner == nil || !p.able(*learner) && !p.hearsNoLeader(*m)) {
+		if peer.Learner && (learner == nil || !p.able(*learner) && !p.hearsNoLeader(*m) || p.missedItsTurn(*learner, quorum) && p.able(*m)) {
 			learner = m
 		}
 	}
@@ -155,6 +155,13 @@ func (p *planner) wantedChange(quorum message.MemberState) *fleet.Proposal {
 		return nil
 	}
 	return &fleet.Proposal{Change: fleet.Change{Kind: fleet.Promote, Member: learner.ID}, CaughtUp: learner.ID}
+}
+
+// missedItsTurn reports whether a learner has had the time to take a mirror, so that the next may be the second voter.
+func (p *planner) missedItsTurn(m fleet.Member, quorum message.MemberState) bool {
+	w := p.stall(m, &quorum)
+	w.grace = attachGrace
+	return p.takesNoMirror(m) && p.lasted(w)
 }
 
 func (p *planner) hearsNoLeader(m fleet.Member) bool {

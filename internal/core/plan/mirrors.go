@@ -274,6 +274,17 @@ func (p *planner) coverChange(from fleet.Membership, change fleet.Change) (cover
 	return p.wait(p.watchOf(unmirrored, "", true, attachGrace))
 }
 
+// takesNoMirror reports whether a lone voter's learner lacks the mirror that its promotion needs, through no fault
+// of a keeper: its agent is out of reach, or has not told it of the one on record.
+func (p *planner) takesNoMirror(m fleet.Member) bool {
+	if p.Cluster.Phase != fleet.Open || m.Role != fleet.Learner || len(p.voters()) != 1 || p.mirrored(m) {
+		return false
+	}
+	attaching := p.mirrorsOf(m, fleet.Attaching)
+	heard := slices.ContainsFunc(attaching, func(mirror fleet.Mirror) bool { return p.status(mirror).ID != "" })
+	return !p.inReach(m) || len(attaching) > 0 && !heard
+}
+
 func (p *planner) allInForce(offers []cover.Offer) bool {
 	return !slices.ContainsFunc(offers, func(o cover.Offer) bool {
 		mirror := p.held(p.memberByID(o.Member), o)

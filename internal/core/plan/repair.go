@@ -111,6 +111,10 @@ func (p *planner) tend(m fleet.Member, quorum message.MemberState, class admissi
 	}
 	p.evictIfAiling(m, quorum)
 	p.keepRunning(m, class)
+	overdue := p.wait(p.rewriting(m, &quorum))
+	if overdue {
+		p.giveUpOn(m, "its rewrite does not end")
+	}
 }
 
 // keepRunning restarts a member that hangs, and moves one whose machine is lost.

@@ -25,3 +25,5 @@
 **Fix.** The check asks only the leader that gave the goal, so a try needs one call at any endpoint, as it did before. It now always commits its barrier before it watches, so a leader that has been lost since then costs 3 s and not a watch's 8 s.
 
 **Tests.** `adopter` `TestAnOldFollowerThatIsCutOffStopsNoBackup`, which failed first for both an idle and a busy cluster, and both testers' cases.
+
+**A slip in the mend for a cut-off follower.** It took the old cluster's having the copy's revision to mean that no write had followed. A model tester showed that a copy which is one write ahead then passed by chance, in 16 of 24 tries. The shortcut again needs the copy to be at the goal's own revision. `TestAnOldFollowerThatIsCutOffStopsNoBackup` has a case of a copy that is ahead, which failed first. The tester's script needs the copy to apply a denied write, which it no longer does, so it was not rerun.

@@ -98,7 +98,7 @@ func (a *Adopter) awaitFed(ctx context.Context, r adoption.Record) (err error) {
 		if failure == nil && reachOf(state).Index >= goal.Index && !reachOf(state).Covers(goal) {
 			failure = differs(state, goal)
 		} else if failure == nil && reachOf(state).Covers(goal) {
-			if failure = a.checkAlike(ctx, r, leader, state.Revision); failure != nil && !errors.As(failure, new(fatal)) {
+			if failure = a.checkAlike(ctx, r, leader, goal, state.Revision); failure != nil && !errors.As(failure, new(fatal)) {
 				goal, doubted = adoption.Reach{}, false // the old cluster may be idle by now, with that revision compacted
 			}
 		}

@@ -39,6 +39,8 @@ func (r *rotation) MemberList(_ context.Context, req *pb.MemberListRequest) (*pb
 type fed struct {
 	idle
 	writes fleet.Revision
+	// ahead is how many revisions the copy has too many.
+	ahead  fleet.Revision
 	states chan api.CopyState
 	mu     sync.Mutex
 }
@@ -63,14 +65,18 @@ func (f *fed) Alarm(context.Context, *pb.AlarmRequest) (*pb.AlarmResponse, error
 	case <-f.states:
 	default:
 	}
-	f.states <- api.CopyState{Copy: &adoption.Copy{At: fleet.Position{Term: 2, Index: f.Index}}, Revision: f.Revision}
+	f.states <- api.CopyState{Copy: &adoption.Copy{At: fleet.Position{Term: 2, Index: f.Index}}, Revision: f.Revision + f.ahead}
 	return new(pb.AlarmResponse), nil
 }
 
 // samePuts has one put of the same key at every revision.
-type samePuts struct{ pb.UnimplementedWatchServer }
+type samePuts struct {
+	pb.UnimplementedWatchServer
+	asked atomic.Bool
+}
 
-func (samePuts) Watch(stream pb.Watch_WatchServer) error {
+func (s *samePuts) Watch(stream pb.Watch_WatchServer) error {
+	s.asked.Store(true)
 	for id := int64(0); ; {
 		req, err := stream.Recv()
 		if err != nil {
@@ -93,7 +99,7 @@ func TestAnOldFollowerThatIsCutOffStopsNoBackup(t *testing.T) {
 		t.Cleanup(server.Stop)
 		return l.Addr().String()
 	}
-	for name, writes := range map[string]fleet.Revision{"idle": 0, "busy": 1} {
+	for name, c := range map[string]struct{ writes, ahead fleet.Revision }{"idle": {}, "busy": {writes: 1}, "ahead by a barrier's writes": {writes: 1, ahead: 2}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := followerOf(t, adoption.Reach{})
@@ -101,7 +107,8 @@ func TestAnOldFollowerThatIsCutOffStopsNoBackup(t *testing.T) {
 			record, err := s.Store.Get(t.Context(), "shop")
 			require.NoError(t, err)
 			creds := s.bed.Credentials(pki.Member, pki.MemberOf("shop", record.UID).Name)
-			clients := serve(t, grpc.NewServer(grpc.Creds(credentials.NewTLS(creds.Server()))), samePuts{})
+			copys := new(samePuts)
+			clients := serve(t, grpc.NewServer(grpc.Creds(credentials.NewTLS(creds.Server()))), copys)
 			for i := range record.Members {
 				record.Members[i].Address.Client = clients
 			}
@@ -109,13 +116,14 @@ func TestAnOldFollowerThatIsCutOffStopsNoBackup(t *testing.T) {
 			require.NoError(t, err)
 
 			leader, endpoints := grpc.NewServer(), grpc.NewServer()
-			old := &fed{idle: idle{Reach: adoption.Reach{Index: 100, Revision: 50}, names: []string{"old"}}, writes: writes, states: s.states}
+			old := &fed{idle: idle{Reach: adoption.Reach{Index: 100, Revision: 50}, names: []string{"old"}}, writes: c.writes, ahead: c.ahead, states: s.states}
 			pb.RegisterClusterServer(leader, old)
 			pb.RegisterMaintenanceServer(leader, old)
-			pb.RegisterClusterServer(endpoints, &rotation{leader: fmt.Sprint("http://", serve(t, leader, samePuts{}))})
+			pb.RegisterClusterServer(endpoints, &rotation{leader: fmt.Sprint("http://", serve(t, leader, new(samePuts)))})
 			r := s.cached("shop").Record
 			r.Source.Endpoints = []string{fmt.Sprint("http://", serve(t, endpoints, stock{id: 1}))}
 			patiently(t, func(c *assert.CollectT) { require.NoError(c, s.awaitFed(t.Context(), r)) })
+			require.Equal(t, c.writes > 0, copys.asked.Load(), "the latest revision is compared unless there was no write")
 		})
 	}
 }

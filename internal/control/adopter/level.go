@@ -15,12 +15,14 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// checkAlike fails unless a copy that has passed a goal with this revision has left no write out. One that has
+// checkAlike fails unless a copy that has passed goal with this revision has left no write out. One that has
 // gets to the goal's revision with a later write, and from then on each of its revisions names another write.
 // It asks only the old leader, since a call at any endpoint may land on a member that is cut off.
-func (a *Adopter) checkAlike(ctx context.Context, r adoption.Record, leader oldMember, revision fleet.Revision) error {
-	if now, err := leader.committed(ctx); err != nil || now.Revision == revision { // there has been no later write
-		return err
+func (a *Adopter) checkAlike(ctx context.Context, r adoption.Record, leader oldMember, goal adoption.Reach, revision fleet.Revision) error {
+	if revision == goal.Revision { // or the old cluster could meet a copy that is ahead by chance
+		if now, err := leader.committed(ctx); err != nil || now.Revision == revision { // there has been no later write
+			return err
+		}
 	}
 	if err := os.MkdirAll(a.Scratch, 0o700); err != nil {
 		return err

@@ -28,4 +28,8 @@
 
 **Too strict at first.** The rule also refused `--confirm-stopped`, which is documented to free the name and leave silent volumes be, and a test of that was given `--no-backup` to pass. That flag would also skip what can be stored. With the person's word and a silent copy, the deletion now needs only what is known to be committed, or all that was read if nothing is. The test is as it was.
 
+**Then too lax.** A model tester of that change showed that a silent mirror is destroyed on its return, and may alone have the last writes. So a silent mirror refuses the deletion again, except on an unproved record. That can list mirrors which went long ago, and my first try failed the test of `--confirm-stopped` for them.
+
+**What remains.** The same tester brought the silent volumes back in the seconds before the record had gone. They were destroyed, with 20 writes that the store lacked. So are an unproved cluster's silent mirrors, whenever they return. Owing the last writes would keep the name for as long as they are away, which is what the flag is there to end, and a debt that lapses was not tried (`plan` `TestVolumesThatReturnDuringAConfirmedDeletionAreStoredFirst`, an expected failure).
+
 **Tests.** `operator` `TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor`, which was the expected failure; `plan` `TestABlockedClusterMayHoldWritesInAnyCopyThatIsNotGoneOrEmpty`; `admin` `TestARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore` and `TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore`; `acceptance` `TestAnUnprovedClustersLastWritesAreArchived` and `TestABlockedClusterWithNoCopyLeftIsDeleted`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -14,6 +15,8 @@ import (
 // A blocked cluster has no last backup, and its deletion destroys every copy. So that goes ahead only once
 // each copy has been read or is gone, and the store can restore the last entry that any of them has.
 // A person's word that the silent members are off leaves their volumes be, and gives up what only those could prove.
+// A silent mirror would be destroyed on its return, so that word does not cover it, unless the record is a rebuilt one.
+// That can list mirrors which went long ago.
 
 // archiveAll comes just before such a deletion.
 func (o *Operator) archiveAll(ctx context.Context, c fleet.Cluster) error {
@@ -46,10 +49,12 @@ func (o *Operator) archiveHeld(ctx context.Context, look message.Assessment) err
 		}
 	}
 	last := look.Held.Last
+	silentMirror := slices.ContainsFunc(look.Held.Unknown, func(unread fleet.Copy) bool { return unread.Mirror != "" })
+	leavesThem := c.ConfirmedStopped && (!silentMirror || c.Unproved != nil)
 	switch {
 	case look.Block == nil:
 		return errors.New("it is being recovered, and can be backed up once it has opened")
-	case c.ConfirmedStopped && (len(look.Held.Unknown) > 0 || c.Unproved != nil && c.Unproved.Cause == fleet.OutOfReach):
+	case leavesThem && (len(look.Held.Unknown) > 0 || c.Unproved != nil && c.Unproved.Cause == fleet.OutOfReach):
 		if last.Index != 0 && committed.Commit.Index != 0 {
 			last = committed.Commit
 		}

@@ -38,6 +38,7 @@ func TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor(t *testing.T
 		"a segment with no base":      {change: func(a *message.Assessment) { a.Held.Last, a.Committed.Commit = stray.Last, stray.Last }, refusal: "can't restore that far"},
 		"one that is not uploaded":    {change: func(a *message.Assessment) { a.Committed.Commit = later }, refusal: errTailUnread.Error()},
 		"one that is off":             {change: stopped(takenEnd)},
+		"off, but a mirror is silent": {change: func(a *message.Assessment) { stopped(takenEnd)(a); a.Held.Unknown[0].Mirror = "m" }, refusal: "can't be read"},
 		"off, and not uploaded":       {change: stopped(later), refusal: errTailUnread.Error()},
 		"off, and nothing is certain": {change: stopped(fleet.Position{}), refusal: "can't restore that far"},
 		"off, but none is silent":     {change: func(a *message.Assessment) { stopped(takenEnd)(a); a.Held.Unknown = nil }, refusal: "can't restore that far"},

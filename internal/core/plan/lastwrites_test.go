@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/known"
 )
 
 func TestADeletionDestroysNothingUntilAMajoritysFreshestLogIsStored(t *testing.T) {
@@ -47,4 +50,24 @@ func TestADeletionAfterARebuildWaitsOnlyWhileAVolumeIsLeft(t *testing.T) {
 	}
 	s.next()
 	require.Empty(t, s.Cluster.Members)
+}
+
+func TestVolumesThatReturnDuringAConfirmedDeletionAreStoredFirst(t *testing.T) {
+	s := healthy(3)
+	s.strand(1, 2, 3)
+	s.Cluster.Deleting, s.Cluster.ConfirmedStopped = true, true // as an order with no last backup leaves it
+	var stored bool
+	for pass := 0; pass < 10 && len(s.Cluster.Retired) == 0; pass++ {
+		for n := 1; n <= 3; n++ {
+			s.arrive(n, n)
+			s.testify(n, 12, 1)
+		}
+		s.next()
+		stored = stored || slices.ContainsFunc(s.last.Steps, func(step Step) bool { return step.StoreLastWrites != nil })
+	}
+	var err error
+	if !stored {
+		err = fmt.Errorf("%d volumes are doomed with their last writes", len(s.Cluster.Retired))
+	}
+	known.Bug{Name: "returning-volumes-are-destroyed-unstored", Symptom: "3 volumes are doomed"}.Always(t, err)
 }

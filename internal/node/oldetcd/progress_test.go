@@ -2,7 +2,9 @@ package oldetcd
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"requorum/internal/core/adoption"
+	"requorum/internal/lab/known"
 )
 
 func progressAt(revision int64) *pb.WatchResponse {
@@ -106,4 +109,32 @@ func TestRequestsThatGotNoAnswerHoldProgressBackOnlyForAWhile(t *testing.T) {
 	p.sends(watchFrom(2))
 	p.sends(progressRequest())
 	require.True(t, p.misleads(progressAt(10)), "the member may hold events until it has replied to the creation")
+}
+
+func TestARelayedStreamGetsItsLastProgressThoughAWatchBeginsLater(t *testing.T) {
+	t.Parallel()
+	r, _ := relayToStock(t)
+	watches := watchApp(t.Context(), t, streamsOf(t, r))
+	told := make(chan bool, 2)
+	ask := func() {
+		require.NoError(t, watches.Send(progressRequest())) // as the relay does before it ends a stream
+		go func() {
+			news, _ := watches.Recv()
+			told <- news.GetWatchId() == clientv3.InvalidWatchID
+		}()
+	}
+	ask()
+	require.True(t, <-told)
+
+	require.NoError(t, watches.Send(watchFrom(2)))
+	succeeds(t)(watches.Recv())
+	ask()
+	var err error
+	select {
+	case isProgress := <-told:
+		require.True(t, isProgress)
+	case <-time.After(2 * time.Second):
+		err = errors.New("the quiet watch got no progress")
+	}
+	known.Bug{Name: "a-later-watch-costs-a-quiet-one-its-progress", Symptom: "got no progress"}.Always(t, err)
 }

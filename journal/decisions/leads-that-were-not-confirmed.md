@@ -17,5 +17,6 @@ Model testers and reviewers left these. None has been repeated on the real progr
 | A grant or lock that is sent before a new leader's first heartbeat may not be proposed again, and `Resign` with lease 0 may grant a lease during an override's wait | Both come from reading |
 | Four flags of the checker about time-outs, under slow disks, dropped packets or a killed zone | They were not traced |
 | Agents log a gap in the archive across overrides and restores in place | The warnings may be false |
+| With no spare machine, a hung joiner's successors go to the same machine and fail, so the third voter could return up to an hour after its disk has | A tester saw the longer waits begin |
 
 Two groups of tests fail under the race detector on about one core, and did at 0fae1978 too. `TestAFollowerKeepsUpWithThousandsOfRenewalsOnOneStream` meets etcd's limit of 7 s on a renewal. The ledger's tests run out of their minute when sixteen ledgers share two cores. Neither has failed in CI.

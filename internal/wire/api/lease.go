@@ -3,10 +3,9 @@ package api
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -30,13 +29,7 @@ const FollowEvery = 500 * time.Millisecond
 type Uptime = fleet.Uptime
 
 // Now reads the machine's clock.
-func Now() Uptime {
-	var t unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &t); err != nil {
-		panic(err) // no lease can be judged without it
-	}
-	return Uptime(t.Nano())
-}
+func Now() Uptime { return Uptime(kernel.Uptime()) }
 
 // Lease lets a member serve.
 type Lease struct {

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"requorum/internal/durable"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 )
 
@@ -80,10 +81,10 @@ func (m Moves) Follow(address string) string {
 }
 
 func dialler(creds *pki.Credentials, server pki.Role) func(ctx context.Context, network, address string) (net.Conn, error) {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
 		if server == pki.Operator {
 			address = MovesOf(creds.Dir).Follow(address)
 		}
-		return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+		return kernel.DialWith(ctx, &net.Dialer{Timeout: dialTimeout}, address)
 	}
 }

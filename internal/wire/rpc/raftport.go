@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"requorum/internal/wire/kernel"
 )
 
 // RaftTimeout is stock etcd's limit on each read and write at a peer port.
@@ -28,20 +30,20 @@ const (
 func ListenForRaft(ctx context.Context, address string, readTimeout time.Duration) (net.Listener, error) {
 	config := net.ListenConfig{Control: giveUpOnSilence}
 	config.SetMultipathTCP(false) // older kernels refuse the option on such a socket
-	l, err := config.Listen(ctx, "tcp", address)
+	l, err := kernel.ListenWith(ctx, &config, address)
 	return raftListener{l, readTimeout}, err
 }
 
 // DialForRaft is the other end's part. A stream's reader sends nothing, so only its keep-alives show
 // it that the writer has given up, and it must dial again.
-func DialForRaft(ctx context.Context, network, address string) (net.Conn, error) {
-	return dialPeer(ctx, network, address, giveUpOnSilence)
+func DialForRaft(ctx context.Context, _, address string) (net.Conn, error) {
+	return dialPeer(ctx, address, giveUpOnSilence)
 }
 
 // DialForSnapshot gives up on a peer whose machine is silent, but not on one that is slow to read.
 // The kernel's limit would end both, and a snapshot's receiver may wait long for its disk.
-func DialForSnapshot(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := dialPeer(ctx, network, address, nil)
+func DialForSnapshot(ctx context.Context, _, address string) (net.Conn, error) {
+	conn, err := dialPeer(ctx, address, nil)
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		go closeOnSilence(tcp)
 	}
@@ -83,13 +85,13 @@ func tcpInfo(conn *net.TCPConn) (info *unix.TCPInfo, failed error) {
 	return info, errors.Join(err, failed)
 }
 
-func dialPeer(ctx context.Context, network, address string, control func(_, _ string, socket syscall.RawConn) error) (net.Conn, error) {
+func dialPeer(ctx context.Context, address string, control func(_, _ string, socket syscall.RawConn) error) (net.Conn, error) {
 	dialer := net.Dialer{
 		Timeout: raftDial, Control: control,
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: raftIdle, Interval: time.Second, Count: -1},
 	}
 	dialer.SetMultipathTCP(false)
-	return dialer.DialContext(ctx, network, address)
+	return kernel.DialWith(ctx, &dialer, address)
 }
 
 func giveUpOnSilence(_, _ string, socket syscall.RawConn) (failed error) {

@@ -152,6 +152,8 @@ type cache struct {
 	adoption atomic.Int64
 	opened   map[fleet.ClusterUID]fleet.Generation
 	settings fleet.Settings
+	// fleetVersion is raised before any record is shown that may have its fields.
+	fleetVersion knownVersion
 	// lost has the keys under lostPrefix.
 	lost map[string]*mvccpb.KeyValue
 	list listing
@@ -318,6 +320,9 @@ func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events
 	changed, settings, err := decodeEvents(events)
 	if err != nil {
 		return errors.Join(errUnreadable, err)
+	}
+	if settings != nil {
+		c.fleetVersion.raise(settings.Version)
 	}
 	withheld, err := c.admit(ctx, source, changed, revision)
 	if err != nil {

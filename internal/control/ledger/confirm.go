@@ -285,7 +285,15 @@ func (c *confirmation) recordStart(ctx context.Context, v view) error {
 	// An ID that a lost reply has put on record is used again. It still names only this history.
 	id := max(c.epoch, h.Epoch()).StartID(h.Floor().Rebuilds().StartID(c.start))
 	starts := append(slices.Clone(h.Starts[max(0, len(h.Starts)+1-maxStarts):]), fleet.LedgerStart{ID: id})
-	written, err := c.swap(ctx, startsKey, version, starts, follows...)
+	also := &pb.TxnRequest{Compare: follows}
+	if founded := c.store.replica.notes.get().Founded; len(h.Starts) == 0 && founded != 0 {
+		settings, err := encode(fleet.Settings{Version: founded}, "")
+		if err != nil {
+			return err
+		}
+		also.Success = append(also.Success, putIfAt(settingsKey, 0, settings))
+	}
+	written, err := c.swapWith(ctx, startsKey, version, starts, also)
 	switch {
 	case isFull(err):
 		return nil
@@ -300,12 +308,17 @@ func (c *confirmation) recordStart(ctx context.Context, v view) error {
 
 // swap writes on this run's replica, whether or not that may answer others yet.
 func (c *confirmation) swap(ctx context.Context, key string, from Version, data any, also ...*pb.Compare) (written bool, _ error) {
+	return c.swapWith(ctx, key, from, data, &pb.TxnRequest{Compare: also})
+}
+
+// swapWith is swap, with more in the same transaction.
+func (c *confirmation) swapWith(ctx context.Context, key string, from Version, data any, also *pb.TxnRequest) (written bool, _ error) {
 	value, err := encode(data, "")
 	if err != nil {
 		return false, err
 	}
 	err = attempt(ctx, c.server, func(ctx context.Context, server *etcdserver.EtcdServer) error {
-		reply, err := server.Txn(ctx, &pb.TxnRequest{Compare: append(also, isAt(key, from)), Success: []*pb.RequestOp{putOp(key, value)}})
+		reply, err := server.Txn(ctx, &pb.TxnRequest{Compare: append(also.Compare, isAt(key, from)), Success: append(also.Success, putOp(key, value))})
 		written = reply.GetSucceeded()
 		return err
 	})

@@ -17,7 +17,7 @@ func Create(dir string, self fleet.OperatorID, operators map[fleet.OperatorID]st
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return fleet.Refuse(fleet.Invalid, "%s is not empty: a ledger is created only once", dir)
 	}
-	m := manifest{Operator: self, Address: p[self]}
+	m := manifest{Operator: self, Address: p[self], Founded: fleet.NewestVersion}
 	var voters fleet.Membership
 	for i, name := range p.names() {
 		id := fleet.NewMemberID(1, uint32(i+1))

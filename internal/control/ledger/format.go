@@ -108,12 +108,14 @@ func decode[T any](name string, text []byte) (stored[T], error) {
 
 func valueOf[T any](kv *mvccpb.KeyValue) (T, error) {
 	s, err := decode[T](string(kv.Key), kv.Value)
+	if old, converts := any(&s.Data).(interface{ Convert() }); converts {
+		old.Convert()
+	}
 	return s.Data, err
 }
 
 func recordOf(kv *mvccpb.KeyValue) (Record, error) {
 	c, err := valueOf[fleet.Cluster](kv)
-	c.Convert()
 	return Record{Cluster: c, Version: Version(kv.ModRevision)}, err
 }
 

@@ -87,6 +87,8 @@ type manifest struct {
 	Begins fleet.Generation `json:"begins,omitzero"`
 	// Inherits is the floor that such a takeover goes on from. The data must have it before the epoch begins.
 	Inherits fleet.LedgerFloor `json:"inherits,omitzero"`
+	// Founded is the version that a new fleet begins at. The first start of its ledger puts that on record.
+	Founded fleet.Version `json:"founded,omitzero"`
 	// Rescue is left by a rescue that used this disk. Unlike a seal, it is not passed on.
 	Rescue *rescueNote `json:"rescue,omitempty"`
 }

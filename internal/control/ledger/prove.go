@@ -322,7 +322,7 @@ func withRestated(old fleet.RecordCopy, next fleet.Cluster, found restate.Findin
 
 // CopyOf returns a record as volumes and the backup store keep it.
 func (s *Store) CopyOf(r Record) fleet.RecordCopy {
-	return fleet.RecordCopy{Fleet: s.replica.credentials.Fleet, Version: int64(r.Version), Record: r.Cluster}
+	return fleet.RecordCopy{Fleet: s.replica.credentials.Fleet, Version: int64(r.Version), Record: r.Cluster, FleetVersion: s.FleetVersion()}
 }
 
 // deletedUIDs reads the keys that deleted clusters leave.

@@ -311,8 +311,9 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 			writes = append(writes, deleteOp(oneKey(key)))
 		}
 	}
+	version := max(left.settings.Version, s.FleetVersion(), survey.FleetVersion())
 	put := func(key string, data any) {
-		value, failed := encode(data, "")
+		value, failed := encode(version.Form(data), "")
 		writes, err = append(writes, putOp(key, value)), errors.Join(err, failed)
 	}
 	id := rand.Text()
@@ -324,7 +325,7 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 		return err
 	}
 	settings := left.settings
-	settings.Wardens.Lost = true
+	settings.Version, settings.Wardens.Lost = version, true
 	stored, failed := staged.Range(ctx, oneKey(settingsKey))
 	if failed != nil {
 		return failed

@@ -171,6 +171,9 @@ func (s *Store) Get(ctx context.Context, name fleet.ClusterName) (Record, error)
 		return Record{}, fleet.Refuse(fleet.NotFound, "there is no cluster named %q", name)
 	}
 	r, err := recordOf(kvs[0])
+	if err == nil {
+		err = s.learnFleetVersion(ctx)
+	}
 	if err != nil {
 		return Record{}, err
 	} else if s.isUnshown(r) { // the cache knows whether it may be
@@ -198,7 +201,7 @@ func (s *Store) put(ctx context.Context, r Record, cert *fleet.Certificate, also
 		return Record{}, err
 	}
 	if cert != nil {
-		value, err := encode(cert, "")
+		value, err := encode(s.FleetVersion().Form(*cert), "")
 		if err != nil {
 			return Record{}, err
 		}
@@ -295,7 +298,7 @@ func (s *Store) markLapsed(ctx context.Context, c fleet.Cluster) (writes []*pb.R
 // swap writes data to a key that is at the given version, together with the rest of txn.
 func (s *Store) swap(ctx context.Context, key string, from Version, data any, txn *pb.TxnRequest) (Version, error) {
 	write := rand.Text()
-	value, err := encode(data, write)
+	value, err := encode(s.FleetVersion().Form(data), write)
 	if err != nil {
 		return 0, err
 	}
@@ -396,6 +399,9 @@ func firstOf[T any](s *Store, kvs []*mvccpb.KeyValue) (value T, v Version, err e
 		return value, 0, nil
 	}
 	value, err = valueOf[T](kvs[0])
+	if settings, are := any(&value).(*fleet.Settings); are {
+		s.cache.fleetVersion.raise(settings.Version)
+	}
 	return value, Version(kvs[0].ModRevision), s.noteNewer(err)
 }
 

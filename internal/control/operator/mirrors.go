@@ -63,6 +63,7 @@ func (o *Operator) surroundings(seen *plan.Observation) {
 	seen.Remainder = picture.remainder
 	seen.Policy = plan.Policy{Lease: max(o.Lease, settings.LongestLease), Clocks: o.Clocks, Mirror: settings.Mirror, Cold: o.Cold, Clusters: o.store.Count()}
 	seen.Policy.Retention, seen.Policy.Rebalance = o.Backups.request(seen.Cluster).Retain, settings.Policy().Rebalance
+	seen.Policy.Version = o.store.FleetVersion()
 	seen.Wardens = o.wardens.of(seen.Cluster.UID)
 	// The ledger outlives that zone if an operator elsewhere can seal the store, and take it over.
 	_, unsealable := o.backups.Conditional()

@@ -267,6 +267,8 @@ func (p *Pause) Active(now time.Time) bool { return p != nil && now.Before(p.Unt
 
 // Settings are the fleet-wide choices, kept in the ledger.
 type Settings struct {
+	// Version is the fleet's, and only rises. Release 0.1 stops at settings that have it.
+	Version Version `json:"version,omitzero"`
 	// Rebalance is nil until somebody has chosen.
 	Rebalance *bool       `json:"rebalance,omitempty"`
 	Pause     *Pause      `json:"pause,omitempty"`

@@ -35,6 +35,8 @@ func (s *Settings) Adopt(p Policy) {
 type PolicyCopy struct {
 	Policy
 	Revision int64 `json:"revision"`
+	// FleetVersion is the highest that the agent has been told, whatever the revision.
+	FleetVersion Version `json:"fleetVersion,omitzero"`
 }
 
 // NewestPolicy returns the newest policy that two machines have kept, or the only one that has any, so that no agent

@@ -29,13 +29,6 @@ func (c Cluster) LeastReached() Revision {
 	return max(1, c.History, c.LeapPast)
 }
 
-// Convert is for a record that has just been read. Release 9e8158b kept LeapPast in History's place, with the difference beside it.
-func (c *Cluster) Convert() {
-	if c.Unconverted != 0 {
-		c.History, c.LeapPast, c.Unconverted = c.History-c.Unconverted, c.History, 0
-	}
-}
-
 // Gap is the generations between two others.
 type Gap struct {
 	After  Generation `json:"after"`

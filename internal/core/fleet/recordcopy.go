@@ -12,6 +12,8 @@ type RecordCopy struct {
 	// Version rises with every write of the record, across rescues and rebuilds of the ledger.
 	Version int64   `json:"version"`
 	Record  Cluster `json:"record"`
+	// FleetVersion is the fleet's at that time. It decides the form in which the copy is written.
+	FleetVersion Version `json:"fleetVersion,omitzero"`
 }
 
 const recordCopyFormat = 1
@@ -28,9 +30,7 @@ func (c RecordCopy) Encode() ([]byte, error) { return encodeStored(c) }
 
 // ParseRecordCopy reads a copy's file.
 func ParseRecordCopy(text []byte) (RecordCopy, error) {
-	c, err := parseStored[RecordCopy]("the copy of the record", text)
-	c.Record.Convert()
-	return c, err
+	return parseStored[RecordCopy]("the copy of the record", text)
 }
 
 func encodeStored(value any) ([]byte, error) {

@@ -59,6 +59,8 @@ type Observation struct {
 
 // Policy is what an operator was configured with.
 type Policy struct {
+	// Version is the fleet's. Whatever an older release could not read or obey waits for it.
+	Version fleet.Version
 	// Lease is the longest lease that any operator grants.
 	Lease time.Duration
 	// Clocks says whether a lease runs out on a paused machine.

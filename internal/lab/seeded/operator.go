@@ -169,6 +169,7 @@ func (o *operator) Surround(seen *plan.Observation) {
 	mix := &o.w.mix
 	seen.Operator, seen.Machines, seen.Wardens = o.id, o.machines, o.wardens()
 	seen.Policy = plan.Policy{Lease: mix.lease, Clocks: mix.clocks, Cold: mix.cold, Mirror: mix.mirror, Rebalance: o.w.upkeep.rebalance}
+	seen.Policy.Version = fleet.NewestVersion
 	seen.Remainder = plan.RemainderOf(o.machines)
 	seen.Nonce = strconv.FormatUint(o.w.rand.Uint64(), 36)
 }

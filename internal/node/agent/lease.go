@@ -76,6 +76,9 @@ func (a *agent) takeGrant(grant api.LeaseGrant) {
 	})
 	a.noteOpened(grant)
 	go func() { // a disk that hangs must hold up no lease
+		if grant.Policy.FleetVersion > a.policy.fleetVersion() {
+			slog.Info("the fleet's version has risen", "to", grant.Policy.FleetVersion)
+		}
 		if err := a.policy.keep(grant.Policy); err != nil {
 			slog.Warn("can't keep a copy of the fleet's policy", "err", err)
 		}

@@ -47,6 +47,8 @@ type Survey struct {
 	Revoked   pki.Revoked
 	Deletions []fleet.DeletedCluster
 	machines  []scheduling.Machine
+	// machinesVersion is the highest fleet version that any of them remembers.
+	machinesVersion fleet.Version
 	// attached counts all volumes on each machine.
 	attached map[fleet.MachineID]int
 	census   orchestrator.Census
@@ -93,7 +95,11 @@ func (s Surveyor) SurveyAll(ctx context.Context, names []fleet.ClusterName) (Sur
 	stored = slices.DeleteFunc(stored, func(name fleet.ClusterName) bool { return api.CheckName(name) != nil })
 	survey, err := s.Survey(ctx, append(names, stored...), Survey{})
 	survey.Revoked = s.Revoked(ctx, survey.machines)
-	survey.Policy = fleet.NewestPolicy(askAll(ctx, s.Agents, survey.machines, api.ReadPolicy))
+	policies := askAll(ctx, s.Agents, survey.machines, api.ReadPolicy)
+	survey.Policy = fleet.NewestPolicy(policies)
+	for _, p := range policies {
+		survey.machinesVersion = max(survey.machinesVersion, p.FleetVersion)
+	}
 	survey.Deletions = corroborated(askAll(ctx, s.Agents, survey.machines, api.ListDeletions))
 	return survey, err
 }

@@ -1,0 +1,56 @@
+package fleet
+
+import "encoding/json"
+
+// This file is the only one that knows how earlier releases stored a record. All other code works with today's fields.
+//
+// Release 0.1 refuses a value in the ledger, or a request, that has a field which it does not know. So until the fleet's
+// version is raised, values are written in the old form, by Form. They are read in any form, by Convert.
+
+// Form returns a value as a fleet of this version stores it. A field that 0.1 lacks is either left out, or moved to
+// where 0.1 kept the same fact. The result is only for encoding, and the value itself is not changed.
+func (v Version) Form(value any) any {
+	if v >= Version02 {
+		return value
+	}
+	switch value := value.(type) {
+	case Cluster:
+		return value.oldForm()
+	case Certificate:
+		return value.oldForm()
+	}
+	return value
+}
+
+func (c Cluster) oldForm() Cluster {
+	return c
+}
+
+func (c Certificate) oldForm() Certificate {
+	return c
+}
+
+// Convert moves what an earlier release stored into today's fields. It is for a record that has just been decoded.
+func (c *Cluster) Convert() {
+	if c.Unconverted != 0 { // before 0.1, LeapPast was once kept in History's place, with the difference beside it
+		c.History, c.LeapPast, c.Unconverted = c.History-c.Unconverted, c.History, 0
+	}
+}
+
+// plainCopy is a RecordCopy without its methods.
+type plainCopy RecordCopy
+
+// MarshalJSON writes the record in the form of the fleet's version, wherever the copy goes.
+func (c RecordCopy) MarshalJSON() ([]byte, error) {
+	if c.FleetVersion < Version02 {
+		c.Record = c.Record.oldForm()
+	}
+	return json.Marshal(plainCopy(c))
+}
+
+// UnmarshalJSON reads the record in any form.
+func (c *RecordCopy) UnmarshalJSON(text []byte) error {
+	err := json.Unmarshal(text, (*plainCopy)(c))
+	c.Record.Convert()
+	return err
+}

@@ -159,6 +159,11 @@ type MirrorTestimony struct {
 	Ending *Ending `json:"-"`
 }
 
+// ShowsNothing reports whether the keeper has said that it holds nothing of the mirror. Nil testimony says no such thing.
+func (t *MirrorTestimony) ShowsNothing() bool {
+	return t != nil && t.Fault != nil && t.Fault.Reason == Empty
+}
+
 // Ending is what the certificates say of a generation's end. It is zero if they say nothing, or an override gave it up.
 type Ending struct {
 	// By went on from the history Kept.

@@ -46,18 +46,6 @@ func (p *planner) archiveIsNext(v evidence.Verdict) bool {
 // triedArchive reports whether a generation has begun from the store since the cluster last opened.
 func (p *planner) triedArchive() bool { return p.Cluster.Baseless > p.Cluster.Opened }
 
-// makeWay clears the record for a source that is rebuilt from the store. The old members stay as joiners, since
-// the generation may be abandoned and want their evidence. Their successors are made meanwhile.
-func (p *planner) makeWay(problems map[fleet.VolumeID]*fleet.Refusal) {
-	for _, m := range p.members(func(fleet.Member) bool { return true }) {
-		if m.Fresh {
-			p.retire(m, "the cluster is recovered from the backup store", false)
-		} else if problem := problems[m.Volume]; problem != nil {
-			p.evict(m, problem.Error())
-		}
-	}
-}
-
 // abandonedUnseen reports whether only the record says that the closed generation never opened, and a volume
 // that could say otherwise may yet be read. An old ledger would lose that generation's writes (rule 16).
 func (p *planner) abandonedUnseen() bool {
@@ -65,15 +53,4 @@ func (p *planner) abandonedUnseen() bool {
 	return p.Cluster.Unopened() &&
 		!slices.ContainsFunc(volumes, func(m fleet.Member) bool { return p.Volumes[m.Volume].Agent != nil }) &&
 		slices.ContainsFunc(volumes, func(m fleet.Member) bool { return p.Volumes[m.Volume].Where.Version != 0 && !p.gone(m.Volume) })
-}
-
-// noteBaseless puts on record that the generation being decided needs a snapshot at once. One that begins
-// from a snapshot does not, since that stands in.
-func (p *planner) noteBaseless(origin fleet.Origin) {
-	switch {
-	case origin.Backup != nil && !origin.FromArchive():
-		p.next.Baseless = 0
-	case origin.FromArchive() || origin.Kind() == fleet.NewHistory:
-		p.next.Baseless = p.next.Generation
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
+	"requorum/internal/core/recovery"
 )
 
 func (s *scene) keeperSays(t fleet.MirrorTestimony) {
@@ -145,7 +146,7 @@ func TestAnAbandonedGenerationsMirrorGoesOnlyIfItShowsNoClientsWrite(t *testing.
 		decide := func() *planner {
 			p := &planner{Observation: s.Observation, next: s.Cluster.Clone(), out: Decision{Memory: Memory{}}}
 			p.next.Begin()
-			p.sortMirrors(false)
+			p.certifyOriginOnRecord()
 			p.readAbandoned()
 			return p
 		}
@@ -161,4 +162,11 @@ func TestAnAbandonedGenerationsMirrorGoesOnlyIfItShowsNoClientsWrite(t *testing.
 		mirror := s.disposeOf("lone", fleet.Certificate{Generation: 3, Case: fleet.Case{UID: of.UID, Opened: 1}, Origin: s.Cluster.Origin})
 		require.Equal(t, []bool{served, served, !served}, []bool{mirror.Keep, mirror.Unsalvaged(), mirror.State == fleet.Discarded})
 	}
+}
+
+// certifyOriginOnRecord ends a decision that a test has begun by hand.
+func (p *planner) certifyOriginOnRecord() {
+	origin := p.next.Origin
+	origin.Source = p.next.Members[0].Volume
+	p.facts(false).Certify(&p.next, recovery.Decision{Choice: recovery.Choice{Origin: origin}})
 }

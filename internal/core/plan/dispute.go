@@ -121,7 +121,7 @@ func (p *planner) disputed(quorum *message.MemberState) {
 	for _, m := range p.members(func(m fleet.Member) bool { return m.Role != fleet.Joining || !m.Fresh }) {
 		s := p.Volumes[m.Volume]
 		if m.Role == fleet.Joining && s.RewriteFailed != nil && s.RewriteFailed.Reason == fleet.Diverged {
-			p.retire(m, s.RewriteFailed.Error(), false) // it can't run, so it is compared at rest
+			p.next.Retire(m, s.RewriteFailed.Error(), false) // it can't run, so it is compared at rest
 		} else if defect := p.defect(m); defect != nil {
 			p.out.Problems[m.Volume] = defect
 		} else {

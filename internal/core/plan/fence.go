@@ -6,6 +6,7 @@ import (
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fence"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/recovery"
 )
 
 // fence judges the closed generation by the seals that it has (rule 11). confirmed is a person's word
@@ -45,7 +46,7 @@ func (p *planner) current(m fleet.Member, t fleet.Testimony, problem *fleet.Refu
 		return false
 	}
 	return problem == nil || t.Machine == m.Machine ||
-		problem.Reason == fleet.Damaged && t.Identity == p.Cluster.Identity(m) && t.Starts >= p.floor(m).Starts
+		problem.Reason == fleet.Damaged && t.Identity == p.Cluster.Identity(m) && t.Starts >= recovery.FloorOf(&p.Cluster, p.Floors, m).Starts
 }
 
 // Wardens is what an operator knows of them, for one cluster.

@@ -82,15 +82,3 @@ func (p *planner) cutApart() bool {
 		return s == nil || !s.Alarm || s.Quiet > proofGrace
 	})
 }
-
-// withoutHints returns a case as a certificate keeps it.
-func withoutHints(c fleet.Case) fleet.Case {
-	c.Mirrors = slices.Clone(c.Mirrors)
-	for i, w := range c.Mirrors {
-		if w.Testimony != nil {
-			c.Mirrors[i].Testimony = new(*w.Testimony)
-			c.Mirrors[i].Testimony.Quiet, c.Mirrors[i].Testimony.Served, c.Mirrors[i].Testimony.Ending = 0, false, nil
-		}
-	}
-	return c
-}

@@ -9,27 +9,12 @@ import (
 	"requorum/internal/core/admission"
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/recovery"
 )
 
 // No client gains anything by an override until it opens, so until then it gives way (rule 10). Each pass judges the
 // closed generation again, as if the override were still pending. The lapse and the opening are each one write of
 // the same record, so only one of them happens.
-
-// noteProvisional keeps what a lapse needs, as a generation is decided. override is nil for another try at the same one.
-func (p *planner) noteProvisional(origin fleet.Origin, override *fleet.Override) {
-	old, kept := p.Cluster, p.Cluster.Provisional
-	switch {
-	case override == nil:
-	case !override.GivesWay():
-		kept = nil
-	case kept == nil && (old.Unproved != nil || !old.Unopened() || old.Origin.Kind() == fleet.SameHistory):
-		kept = &fleet.Provisional{Before: old.State}
-	}
-	if t := p.Volumes[origin.Source].testimony(); kept != nil && t != nil && t.Identity.Generation() <= kept.Before.Generation {
-		kept = &fleet.Provisional{Before: kept.Before, Sources: append(slices.Clip(kept.Sources), *t)}
-	}
-	p.next.Provisional = kept
-}
 
 // unlessItLapses takes a recovery a step further, unless it is an override's, and the generation that it gave up can go on after all.
 func (p *planner) unlessItLapses(goOn func()) {
@@ -164,7 +149,7 @@ func (p *planner) dropFailedReads(volumes []fleet.Member, seal bool) (rereading 
 		t := s.Testimony
 		return !s.atHand() || t == nil || !mayPass(t.Fault)
 	})
-	mirrors := slices.DeleteFunc(p.donors(), func(mirror fleet.Mirror) bool {
+	mirrors := slices.DeleteFunc(recovery.Donors(&p.Cluster), func(mirror fleet.Mirror) bool {
 		t := p.mirrorTestimony(mirror)
 		return t == nil || !mayPass(t.Fault)
 	})
@@ -216,7 +201,7 @@ func (p *planner) beforeOverride() *planner {
 // lapse makes the override's generations void. The closed one is then recovered, or blocked, like any other.
 func (p *planner) lapse(why string) {
 	for _, m := range p.Cluster.Members {
-		p.retire(m, "the override that it was made for has lapsed", false)
+		p.next.Retire(m, "the override that it was made for has lapsed", false)
 	}
 	p.next.Lapse()
 	p.out.Steps = nil

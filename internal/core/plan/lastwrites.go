@@ -10,7 +10,7 @@ import (
 // of a sealed majority's volumes. A mirror has no database to make a snapshot of.
 func (p *planner) storeLastWrites() {
 	const otherwise = "To go on without them, run `requorum delete %s --destroy-data --no-backup`."
-	volumes := p.assemble(false)
+	volumes := p.facts(false).Case()
 	volumes.Mirrors = nil
 	verdict := evidence.Judge(volumes)
 	for _, w := range volumes.Witnesses {

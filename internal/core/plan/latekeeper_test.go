@@ -98,7 +98,7 @@ func TestAKeeperThatMissedTwoRecoveriesIsStillHeard(t *testing.T) {
 			p := planner{Observation: s.Observation, next: s.Cluster.Clone(), out: Decision{Memory: Memory{}}}
 			p.next.Begin()
 			p.next.Origin = fleet.Origin{After: s.Cluster.Opened, Log: fleet.LogAt(fleet.Position{Term: s.Cluster.Opened.FirstTerm(), Index: 40})}
-			p.sortMirrors(false)
+			p.certifyOriginOnRecord()
 			s.Cluster = p.next
 		}
 		mirror := s.returns(1, first, 15, commit)

@@ -1,11 +1,10 @@
 package plan
 
 import (
-	"cmp"
-
 	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/recovery"
 )
 
 // advance takes a member one step toward running as its ID in this generation.
@@ -64,7 +63,7 @@ func (p *planner) rewrite(m fleet.Member, class admission.Class) {
 	case r.From == 0:
 		r.Kind = fleet.AsEmpty
 	default:
-		r.Shared = p.shared(s.Agent.Identity, m.Former)
+		r.Shared = recovery.Shared(&p.Cluster, s.Agent.Identity, m.Former)
 	}
 	if r.From != 0 || m.Fresh {
 		p.do(m.Volume, class, Step{Rewrite: &r})
@@ -97,19 +96,6 @@ func (p *planner) unbornSource(m fleet.Member) bool {
 	return p.Cluster.Phase == fleet.Opening && m.Volume == p.Cluster.Origin.Source && m.Starts == 0
 }
 
-// shared is how far the commits of the member on a volume must be the origin's. former is its member
-// in the generation that the origin came from.
-func (p *planner) shared(held fleet.Identity, former fleet.MemberID) fleet.Index {
-	after := cmp.Or(p.Cluster.Origin.After, former.Generation())
-	switch {
-	case held.Member == former && held.Generation() == after:
-		return p.Cluster.Origin.Log.Last.Index
-	case former != 0 && held.Generation() > after:
-		return p.Cluster.Origin.Committed.Index // it was abandoned since, and its source had to hold that too
-	}
-	return 0 // it may have been abandoned before, and its entries replaced by others that were committed
-}
-
 // awaitsRewrite reports whether m is the source, and still holds its former member. The certificate
 // has weighed that member's faults, which an override may accept, so only the rewrite can fail it.
 func (p *planner) awaitsRewrite(m fleet.Member) bool {
@@ -140,7 +126,7 @@ func (p *planner) run(m fleet.Member, class admission.Class) {
 			p.next.Member(m.Volume).Fresh = false
 		}
 		p.do(m.Volume, class, Step{Run: &message.Permit{
-			Identity: id, Starts: s.Agent.Starts, Floor: p.floor(m), Tuning: p.Cluster.Spec.Tuning, Unopened: p.Cluster.Phase != fleet.Open,
+			Identity: id, Starts: s.Agent.Starts, Floor: recovery.FloorOf(&p.Cluster, p.Floors, m), Tuning: p.Cluster.Spec.Tuning, Unopened: p.Cluster.Phase != fleet.Open,
 			Mirrors: p.mirrorNotes(m),
 		}})
 	}

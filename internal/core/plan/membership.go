@@ -22,7 +22,7 @@ func (p *planner) adopt(membership fleet.Membership) {
 		peer, in := membership.Find(was.ID)
 		if !in {
 			if was.Role != fleet.Joining {
-				p.retire(was, evictionReason(was), false)
+				p.next.Retire(was, evictionReason(was), false)
 			}
 			continue
 		}

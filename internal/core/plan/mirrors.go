@@ -9,6 +9,7 @@ import (
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/recovery"
 )
 
 // This file takes each mirror from attaching to in force to released (rule 12). keepers.go says which are wanted,
@@ -179,7 +180,7 @@ func (p *planner) release(m fleet.Member, wanted []cover.Offer, spare, quorum bo
 		chosen := keeps(wanted, m, mirror.Keeper)
 		full := p.status(mirror).Full && !p.alone(m)
 		ahead := p.status(mirror).Ahead && !p.alone(m)
-		if (p.broken(mirror) && !p.outlastsStall(m, mirror) || full || ahead || spare && !chosen || p.succeeded(m, mirror)) && (!lastResort || mirror.State == fleet.Attaching && (!withheld || !p.mayBeInForce(mirror))) {
+		if (p.broken(mirror) && !p.outlastsStall(m, mirror) || full || ahead || spare && !chosen || p.succeeded(m, mirror)) && (!lastResort || mirror.State == fleet.Attaching && (!withheld || !recovery.MayBeInForce(&p.Cluster, mirror))) {
 			p.next.Mirror(mirror.ID).State = fleet.Released
 			if p.broken(mirror) && !ahead {
 				p.noteKeeperSetback(mirror.Keeper)
@@ -227,9 +228,6 @@ func (p *planner) tell(m fleet.Member, quorum *message.MemberState) {
 
 // mirrorSource gives the source of a generation that is being decided its mirrors, if it may open on one.
 func (p *planner) mirrorSource(source fleet.Member) {
-	if p.next.Origin.Kind() == fleet.SameHistory {
-		p.noteOutrun(p.evidence())
-	}
 	if !opensAlone(p.next) || source.Fresh { // a new volume gets them once it has a machine
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/recovery"
 )
 
 // This file ends each mirror's life (rule 18). A mirror is destroyed only once the record says that it is
@@ -46,8 +47,7 @@ func (p *planner) deleteDiscarded() {
 
 // emptied reports whether a mirror's keeper has said that it holds nothing of it.
 func (p *planner) emptied(mirror fleet.Mirror) bool {
-	t := p.mirrorTestimony(mirror)
-	return t != nil && t.Fault != nil && t.Fault.Reason == fleet.Empty
+	return p.mirrorTestimony(mirror).ShowsNothing()
 }
 
 // HasOldMirrors reports whether a whole cluster has mirrors that no member uses, and that could be disposed of now.
@@ -86,7 +86,7 @@ func (p *planner) disposeOfMirror(mirror fleet.Mirror) {
 	case !p.heard(mirror):
 	case t == nil || !t.Sealed || t.Disk == nil:
 		p.readMirror(mirror, 0)
-	case mirror.Bypassed == nil && !p.follows(mirror) && p.endedBeforeRebuild(mirror.Of.Generation()): // nothing is left to hold it against
+	case mirror.Bypassed == nil && !recovery.Follows(&p.Cluster, mirror) && p.endedBeforeRebuild(mirror.Of.Generation()): // nothing is left to hold it against
 		p.next.Mirror(mirror.ID).Keep = true
 	case p.holdsLostWrites(mirror, *t.Disk):
 		p.next.Mirror(mirror.ID).Keep = true
@@ -119,12 +119,6 @@ func (p *planner) readAbandoned() {
 	}
 }
 
-// neverServed reports whether a mirror has been read, and shows no client's write of its own generation.
-func (p *planner) neverServed(mirror fleet.Mirror) bool {
-	t := p.mirrorTestimony(mirror)
-	return t != nil && t.Sealed && t.Disk != nil && !t.Served
-}
-
 // holdsLostWrites reports whether a mirror has entries that the cluster went on without. An override keeps
 // each such mirror that is on record, so this finds those that were not.
 func (p *planner) holdsLostWrites(mirror fleet.Mirror, d fleet.Disk) bool {
@@ -136,28 +130,4 @@ func (p *planner) holdsLostWrites(mirror fleet.Mirror, d fleet.Disk) bool {
 	// An override of a cluster that a rebuild could not prove may have passed over a generation that had opened.
 	passedOver := mirror.State == fleet.Idle && slices.ContainsFunc(p.Cluster.Losses, func(l fleet.Loss) bool { return l.Opened < g && g < l.Override })
 	return p.Cluster.WasSkipped(g) || passedOver || overridden && !loss.Kept.Holds(d.Log.Last)
-}
-
-// sortMirrors says what becomes of the mirrors as a generation is decided. Those of a generation that
-// never opened have no write of their own, so they are redundant unless an override gives up the log that it began with.
-// A ledger that went back may be wrong in that, so each must show it too.
-// Any other may be part of a later tail (rule 15), or have writes that an override gives up.
-func (p *planner) sortMirrors(overridden bool) {
-	c := p.Cluster
-	p.noteEnded()
-	if p.next.Origin.Kind() == fleet.SameHistory {
-		p.noteBypassed(p.evidence())
-	}
-	fallsShort := overridden && c.Origin.Kind() == fleet.SameHistory && !p.next.Origin.Log.Holds(c.Origin.Log.Last)
-	for _, mirror := range c.Mirrors {
-		t, g := p.mirrorTestimony(mirror), mirror.Of.Generation()
-		redundant := g > c.Opened && c.Unproved == nil && !fleet.Gaps(c.Skipped).Has(g) && !fallsShort
-		switch {
-		case mirror.Keep || mirror.State == fleet.Discarded:
-		case mirror.State != fleet.InForce && (redundant && p.neverServed(mirror) || p.emptied(mirror)):
-			p.discard(mirror.ID)
-		case overridden && !redundant:
-			p.next.Mirror(mirror.ID).Keep = t == nil || t.Disk == nil || !p.next.Origin.Log.Has(t.Disk.Log.Last)
-		}
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"reflect"
-	"slices"
 
 	"requorum/internal/core/admission"
 	"requorum/internal/core/cover"
@@ -177,13 +176,4 @@ func (p *planner) recruit(want string) *fleet.Member {
 		Role: fleet.Joining, Fresh: true, Want: want, Seat: seat,
 	})
 	return &p.next.Members[len(p.next.Members)-1]
-}
-
-func (p *planner) retire(m fleet.Member, why string, keep bool) {
-	p.next.Members = slices.DeleteFunc(p.next.Members, func(other fleet.Member) bool { return other.Volume == m.Volume })
-	p.next.Verified = nil // its volume is deleted only after a comparison from now on
-	p.next.Retired = append(p.next.Retired, fleet.Retired{
-		Volume: m.Volume, Member: m.ID, Why: why, Keep: keep, Fresh: m.Fresh, Unwell: m.Evict != nil && m.Evict.Unwell,
-		Unjoined: m.Role != fleet.Voter && m.Former == 0, Unsound: m.Unsound(), Unwanted: m.Unwanted, Failed: m.Failed,
-	})
 }

@@ -10,6 +10,7 @@ import (
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/recovery"
 )
 
 // A volume that was replaced only for being out of reach still has nearly all the data. If its cluster has
@@ -62,7 +63,7 @@ func (p *planner) takeBack(class admission.Class) {
 			continue
 		}
 		m := fleet.Member{Volume: r.Volume, Former: t.Identity.Member}
-		p.renumber(&m)
+		p.next.Renumber(&m)
 		p.next.Members, p.next.Retired = append(p.next.Members, m), slices.Delete(p.next.Retired, i, i+1)
 	}
 }
@@ -92,7 +93,7 @@ func (p *planner) unfitToReturn(t fleet.Testimony) *fleet.Refusal {
 	switch c := p.Cluster; {
 	case t.Disk.Applied.Index == 0:
 		return fleet.Refuse(fleet.Empty, "it never received the data")
-	case !p.served(t) || !c.Origin.Admits(t.Disk.Commit, c.Generation, p.shared(t.Identity, t.Identity.Member)):
+	case !recovery.Served(&p.Cluster, t) || !c.Origin.Admits(t.Disk.Commit, c.Generation, recovery.Shared(&p.Cluster, t.Identity, t.Identity.Member)):
 		return fleet.Refuse(fleet.Diverged, "it committed %v, which is not known to be in the cluster's history", t.Disk.Commit)
 	}
 	return nil

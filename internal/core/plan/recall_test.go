@@ -11,14 +11,6 @@ import (
 	"requorum/internal/core/scheduling"
 )
 
-func TestAnOrderToReplaceOutlastsAVolumesRecall(t *testing.T) {
-	m := fleet.Member{Volume: "a.1", ID: fleet.NewMemberID(1, 1), Unwanted: "a suspect disk"}
-	p := &planner{next: fleet.Cluster{State: fleet.State{Generation: 2, Members: []fleet.Member{m}}}}
-	p.retire(m, "it is out of reach", false)
-	p.recall(m.Volume)
-	require.Equal(t, m.Unwanted, p.next.Member(m.Volume).Unwanted)
-}
-
 // fullBases is generation 2, closed, whose lone voter is c.3. c.1 and c.2 are retired, and too full to take a tail.
 func fullBases() *scene {
 	s := decidedHot()

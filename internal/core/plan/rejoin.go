@@ -41,14 +41,6 @@ func (p *planner) byCalls(a, b fleet.Member) int {
 	return cmp.Compare(p.Volumes[b.Volume].Calls, p.Volumes[a.Volume].Calls)
 }
 
-// frozenAt is where a frozen member's log ends, and zero for any other member.
-func (p *planner) frozenAt(m fleet.Member) fleet.Position {
-	if t := p.Volumes[m.Volume].testimony(); t != nil && t.Running && t.Disk != nil {
-		return t.Disk.Log.Last
-	}
-	return fleet.Position{}
-}
-
 // mayReturnRunning reports whether a retired volume may yet be readmitted with its process. One that is turned down is sealed again, which ends that.
 func (p *planner) mayReturnRunning(v fleet.VolumeID) bool {
 	c := p.Cluster

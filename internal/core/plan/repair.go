@@ -217,7 +217,7 @@ func (p *planner) staff() {
 		witness := p.Cluster.Phase == fleet.Opening && m.Former != 0
 		proposed := p.next.Proposal != nil && p.next.Proposal.Member == m.ID
 		if m.Role == fleet.Joining && !witness && !proposed {
-			p.retire(m, m.Evict.Why, false)
+			p.next.Retire(m, m.Evict.Why, false)
 		}
 	}
 	for range size - len(staying) {

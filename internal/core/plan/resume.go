@@ -6,6 +6,7 @@ import (
 	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/recovery"
 )
 
 // checkResumption checks a majority that is about to be started against every member's floor, and not only each against
@@ -39,5 +40,5 @@ func (p *planner) checkResumption(majority []fleet.Member) (sound, unsure bool) 
 // shows reports whether a member has a committed entry, or else will be refused its start.
 func (p *planner) shows(m fleet.Member, entry fleet.Position) bool {
 	t := p.Volumes[m.Volume].testimony()
-	return p.floor(m).Commit.Index >= entry.Index || t != nil && t.Fault == nil && t.Disk != nil && t.Disk.Log.Holds(entry)
+	return recovery.FloorOf(&p.Cluster, p.Floors, m).Commit.Index >= entry.Index || t != nil && t.Fault == nil && t.Disk != nil && t.Disk.Log.Holds(entry)
 }

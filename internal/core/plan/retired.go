@@ -116,7 +116,7 @@ func (p *planner) deleteCluster() {
 		}
 		p.next.Fenced = p.fence(false).Kind == fence.Holds
 		for _, m := range c.Members {
-			p.retire(m, "the cluster was deleted", false)
+			p.next.Retire(m, "the cluster was deleted", false)
 		}
 	}
 	p.deleteRetired()

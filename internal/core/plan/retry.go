@@ -74,7 +74,7 @@ func (p *planner) judge(testified bool) (_ fleet.Case, _ evidence.Verdict, prema
 	if verdict.Origin != nil || !p.anyFailed() {
 		return without, verdict, false
 	}
-	with := p.assemble(false)
+	with := p.facts(false).Case()
 	again := evidence.Judge(with)
 	if again.Origin == nil && testified && p.Cluster.Override == nil {
 		p.forgiveRetired() // none can have another turn, and an override may have nothing else
@@ -150,7 +150,7 @@ func (p *planner) giveWay(source fleet.Member, why *fleet.Refusal) (closed, test
 	if c.Opened != 0 && c.Origin.Backup == nil {
 		p.tryOthers(source)
 		testified = p.takeTestimony(0)
-		verdict := evidence.Foresee(p.assemble(true))
+		verdict := evidence.Foresee(p.facts(true).Case())
 		if verdict.Origin == nil {
 			_, verdict = p.orFromArchive(p.evidence(), evidence.Foresee(p.evidence()), evidence.Foresee)
 		}

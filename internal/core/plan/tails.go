@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/recovery"
 )
 
 // An old copy may go on past the history that its recovery chose. Its commit index does not tell whether
@@ -19,7 +19,7 @@ func RulesOutTails(uid fleet.ClusterUID, g fleet.Generation, certificates []flee
 		if c.Case.UID != uid || c.Origin.After != g {
 			continue
 		}
-		if shown = standsWithout(c.Case, atRest); !shown {
+		if shown = recovery.StandsWithout(c.Case, atRest); !shown {
 			break
 		}
 	}
@@ -47,7 +47,7 @@ func (p *planner) endingOnRecord(mirror fleet.Mirror) fleet.Ending {
 	switch c, bypass := p.Cluster, mirror.Bypassed; {
 	case bypass != nil:
 		return fleet.Ending{By: cmp.Or(bypass.By, c.OpenedAfter(mirror.Of.Generation())), Kept: bypass.Kept}
-	case p.follows(mirror):
+	case recovery.Follows(&p.Cluster, mirror):
 		return fleet.Ending{By: c.Generation, Kept: c.Origin.Log}
 	}
 	return fleet.Ending{}
@@ -78,13 +78,6 @@ func (p *planner) doubtedTail(mirror fleet.Mirror, t fleet.MirrorTestimony) *fle
 		return nil
 	}
 	return &fleet.Bypass{By: end.By, Kept: end.Kept}
-}
-
-// standsWithout reports whether a case has a majority without some of its volumes.
-func standsWithout(c fleet.Case, leftOut func(fleet.Witness) bool) bool {
-	c.Witnesses = slices.DeleteFunc(slices.Clone(c.Witnesses), leftOut)
-	without := evidence.Judge(c)
-	return without.Origin != nil || without.NoBase
 }
 
 // endedBeforeRebuild reports whether a ledger that has since been lost, with its certificates, ended a generation.

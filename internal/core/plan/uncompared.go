@@ -7,6 +7,7 @@ import (
 	"requorum/internal/core/admission"
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/recovery"
 )
 
 // A volume that has been at rest may have undone its last saves, and after a power cut only its mirror can show
@@ -26,13 +27,8 @@ func (p *planner) uncompared(m fleet.Member) bool {
 	started := s.Vouched && s.word() == nil || s.word() != nil && s.word().Booted
 	return m.Role == fleet.Voter && s.atHand() && !started && slices.ContainsFunc(p.mirrorsOf(m, fleet.Attaching, fleet.InForce), func(mirror fleet.Mirror) bool {
 		status := p.status(mirror)
-		return p.mayBeInForce(mirror) && p.broken(mirror) && !status.Aligned && !status.Ahead && !status.Lost
+		return recovery.MayBeInForce(&p.Cluster, mirror) && p.broken(mirror) && !status.Aligned && !status.Ahead && !status.Lost
 	})
-}
-
-// mayBeInForce allows for a rebuild of the ledger, which records a mirror as attaching until its member confirms it.
-func (p *planner) mayBeInForce(mirror fleet.Mirror) bool {
-	return mirror.State == fleet.InForce || p.Cluster.SkipTo != 0
 }
 
 func (p *planner) keeperWait() Condition {
@@ -90,19 +86,9 @@ func (p *planner) noteStandIns(c fleet.Case) {
 	for _, m := range c.Mirrors {
 		alone := c
 		alone.Mirrors = []fleet.MirrorWitness{m}
-		if m.Awaited() && p.mayBeInForce(m.Mirror) && len(evidence.Outrun(alone)) > 0 {
+		if m.Awaited() && recovery.MayBeInForce(&p.Cluster, m.Mirror) && len(evidence.Outrun(alone)) > 0 {
 			p.next.Mirror(m.ID).State = fleet.InForce
-			p.noteOutrun(alone)
-		}
-	}
-}
-
-// noteOutrun puts on record which volumes a case shows to be behind their mirrors. If a keeper falls silent,
-// a later decision would take them for sound.
-func (p *planner) noteOutrun(c fleet.Case) {
-	for _, v := range evidence.Outrun(c) {
-		if m := p.next.Member(v); m != nil {
-			m.Short = true
+			recovery.NoteOutrun(&p.next, alone)
 		}
 	}
 }
@@ -110,7 +96,7 @@ func (p *planner) noteOutrun(c fleet.Case) {
 // waitForKeeper holds a case that proves an origin, if it proves none without a volume that
 // was read at rest and whose mirror has not testified. Other volumes are fetched meanwhile, which may do instead.
 func (p *planner) waitForKeeper(c fleet.Case, testified bool) (waiting bool) {
-	unread := p.unreadMirrors(c)
+	unread := recovery.UnreadMirrors(&p.Cluster, c)
 	if len(unread) == 0 {
 		return false
 	}
@@ -119,7 +105,7 @@ func (p *planner) waitForKeeper(c fleet.Case, testified bool) (waiting bool) {
 			return false // it keeps all that an earlier decision found, which has waited already
 		}
 	}
-	if standsWithout(c, mirroredBy(unread)) {
+	if unread.CanBeLeftOut(c) {
 		return false
 	}
 	over := p.wait(watch{p.keeperWait(), yes, keeperGrace})

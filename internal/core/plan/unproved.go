@@ -94,13 +94,13 @@ func (p *planner) retireStrangers() (retired bool) {
 			if c.Phase == fleet.Closing { // it may yet be put back
 				continue
 			}
-			p.retire(m, "it holds the generation of an override that lapsed", false)
+			p.next.Retire(m, "it holds the generation of an override that lapsed", false)
 			p.conclude("%s is replaced, since it holds the generation of an override that lapsed.", m.Volume)
 			return true
 		}
 		misjudged := m.Role == fleet.Joining && m.Former != 0 && c.Origin.After != 0 && c.Origin.After < agent.Opened && agent.Opened < c.Generation
 		if g := agent.Identity.Generation(); misjudged || c.WasSkipped(g) {
-			p.retire(m, fmt.Sprintf("it holds generation %d, which the ledger lost", g), true)
+			p.next.Retire(m, fmt.Sprintf("it holds generation %d, which the ledger lost", g), true)
 			p.conclude("%s is kept aside, since it holds generation %d, which the ledger lost.", m.Volume, g)
 			return true
 		}

@@ -11,6 +11,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/member/proposing"
 )
 
 // proposeAgain repeats each proposal that an election or a recovery has lost (rule 20). Its client would otherwise
@@ -67,7 +68,7 @@ func (n *node) repeat(lost proposal) {
 	if earlier, noted := lost.ctx.Value(proposedTwice{}).(*lostProposals); noted && lost.handed {
 		earlier.add(lost.sent) // first, since the lost one can contradict that failure too
 	}
-	err := checkLast(lost.ctx)
+	err := proposing.CheckLast(lost.ctx)
 	if err == nil {
 		_ = n.port.propose(lost.ctx, lost.data) // its proposer then times out, as it would have
 		return

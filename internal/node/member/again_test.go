@@ -19,6 +19,7 @@ import (
 	"requorum/internal/core/gate"
 	"requorum/internal/core/message"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/member/logins"
 )
 
 // The old leader wakes with the first copies still in its socket.
@@ -82,30 +83,12 @@ func TestAChangeWithALoginIsProposedAgainOnlyIfItsLeaderKeepsToTheTerm(t *testin
 			markHeartbeats(beats)
 		}
 		port.leaders.hear(beats[0])
-		write := context.WithValue(context.WithValue(t.Context(), livegate.TenantWrite{}, true), leaderJudges{}, "token")
+		write := logins.JudgedByLeader(context.WithValue(t.Context(), livegate.TenantWrite{}, true), "token")
 		require.NoError(t, port.Propose(write, []byte("change")))
 		require.Equal(t, !upgraded, string(sent.Context) == "token", "an older member reads the token there, and then changes the term")
 		require.Equal(t, upgraded, len(port.takeLost(gate.Terms{Applied: steadyTerm + 1, Current: steadyTerm + 1}, true)) == 1)
 		next := fleet.Generation(2).FirstTerm() + 1
 		require.Equal(t, !upgraded, len(port.takeLost(gate.Terms{Applied: next, Current: next}, true)) == 1)
-	}
-}
-
-func TestALeaderLogsAChangeWithALoginOnlyInTheTermThatItNames(t *testing.T) {
-	t.Parallel()
-	for _, leadsIn := range []fleet.Term{0, steadyTerm, steadyTerm + 2} {
-		order := loginOrder{
-			leadsIn: func() fleet.Term { return leadsIn }, elected: func(term fleet.Term) bool { return term == leadsIn },
-			forward: func(*raftpb.Message) bool { return !assert.Fail(t, "it was passed on") },
-			ended:   func(string) bool { return false }, turn: make(chan struct{}, 1),
-		}
-		m, logged := &raftpb.Message{Term: new(uint64(steadyTerm))}, false
-		attachToken(m, "token")
-		require.NoError(t, order.inTurn(t.Context(), m, func(context.Context, *raftpb.Message) error {
-			logged = true
-			return nil
-		}))
-		require.Equal(t, leadsIn == steadyTerm, logged)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/member/proposing"
 	"requorum/internal/wire/rpc"
 )
 
@@ -25,7 +26,7 @@ func (n *node) endsAlarmed(applied uint64, entries []*raftpb.Entry) bool {
 	const alarm = 10 // a field of InternalRaftRequest
 	up := n.alarmed(pb.AlarmType_CORRUPT)
 	for _, e := range entries {
-		if e.GetIndex() <= applied || e.GetType() != raftpb.EntryNormal || !hasField(e.Data, alarm) {
+		if e.GetIndex() <= applied || e.GetType() != raftpb.EntryNormal || !proposing.HasField(e.Data, alarm) {
 			continue
 		}
 		if r := new(pb.InternalRaftRequest); proto.Unmarshal(e.Data, r) == nil && r.Alarm.GetAlarm() == pb.AlarmType_CORRUPT && r.Alarm.GetAction() != pb.AlarmRequest_GET {

@@ -2,7 +2,7 @@ package member
 
 import (
 	"context"
-	"sync/atomic"
+	"net/http"
 	"syscall"
 	"testing"
 	"time"
@@ -13,10 +13,8 @@ import (
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/lease/leasehttp"
 	"golang.org/x/sys/unix"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
-	"requorum/internal/wire/api"
+	"requorum/internal/node/member/leases"
 )
 
 func (c *cluster) renewOnce(leases pb.LeaseClient, id clientv3.LeaseID) (*pb.LeaseKeepAliveResponse, error) {
@@ -86,40 +84,22 @@ func (p *process) halt() {
 	eventually(p.c.t, func() error { return unix.Waitid(unix.P_PID, p.cmd.Process.Pid, &stopped, unix.WSTOPPED, nil) })
 }
 
+type markingEarly struct{ http.RoundTripper }
+
+func (m markingEarly) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set(leases.EarlyHeader, "true")
+	return m.RoundTripper.RoundTrip(r)
+}
+
 func TestAnEarlyRenewalGetsAReplyThatEtcdCanRead(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	p := c.form(1)[0]
 	serve(time.Hour, p)
 	id := lease.LeaseID(c.tenantLease(p.client(), 600))
-	transport := toLeader{p.peerClient().Transport, func() <-chan struct{} { return nil }, func(string) bool { return false }}
-	early := context.WithValue(c.context(), onlyExtend{}, true)
+	transport := markingEarly{p.peerClient().Transport}
 	eventually(t, func() error {
-		return errOf(leasehttp.RenewHTTP(early, id, p.Address.PeerURL()+leasehttp.LeasePrefix, transport))
+		return errOf(leasehttp.RenewHTTP(c.context(), id, p.Address.PeerURL()+leasehttp.LeasePrefix, transport))
 	})
-}
-
-func TestALeaseIsRenewedEarlyForAsLongAsItsRenewalWaits(t *testing.T) {
-	t.Parallel()
-	var renewed atomic.Int64
-	s := &earlyRenewals{ServerStream: streamIn{ctx: t.Context()}, unanswered: map[int64]*unanswered{}}
-	s.extend = func(context.Context, lease.LeaseID) (time.Duration, api.Uptime) {
-		return time.Duration(renewed.Add(1)-1) * time.Second, 0 // the first fails
-	}
-	s.noteRequest(1, nil)
-	require.Eventually(t, func() bool { return renewed.Load() >= 3 }, soon, 10*time.Millisecond)
-}
-
-func TestARenewalThatWasHeldUpForItsWholeTTLIsRefused(t *testing.T) {
-	s := &earlyRenewals{ServerStream: streamIn{ctx: t.Context()}, unanswered: map[int64]*unanswered{}}
-	s.extend = func(context.Context, lease.LeaseID) (time.Duration, api.Uptime) { return 0, 0 }
-	s.noteRequest(1, nil)
-	s.noteRenewed(1, api.Now().Add(-2*time.Second))
-	require.Equal(t, codes.Unavailable, status.Code(s.SendMsg(&pb.LeaseKeepAliveResponse{ID: 1, TTL: 2})))
-}
-
-func TestTheDelayOfAReplyComesOffItsTTL(t *testing.T) {
-	left, err := ttlLeft(3600, api.Now().Add(-5*time.Second))
-	require.NoError(t, err)
-	require.LessOrEqual(t, left, int64(3595))
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
@@ -29,6 +28,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/node/jsonapi"
+	"requorum/internal/node/livegate"
+	"requorum/internal/node/member/logins"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 )
@@ -131,20 +132,20 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 		if info.FullMethod == pb.Maintenance_Snapshot_FullMethodName {
 			handler = m.download(handler)
 		}
-		s = streamIn{s, served}
+		s = livegate.StreamIn(served, s)
 		if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {
-			s, handler = &earlyRenewals{ServerStream: s, m: m, extend: m.renewEarly, unanswered: map[int64]*unanswered{}}, m.renewInBatches(handler)
+			s, handler = m.leases.Renewals(s, handler)
 		}
-		err := m.gate.Stream(srv, s, info, m.streamWithLogin(handler))
+		err := m.gate.Stream(srv, s, info, m.logins.Stream(handler))
 		if ctx.Err() != nil && leaving.Err() != nil {
 			return errLeaving
 		}
 		return err
 	}
 	// An interceptor given this way runs before etcd's own.
-	server := v3rpc.Server(m.node.EtcdServer, nil, m.passwordCalls, grpc.Creds(creds), grpc.ConnectionTimeout(headerTimeout),
+	server := v3rpc.Server(m.node.EtcdServer, nil, m.logins.PasswordCalls, grpc.Creds(creds), grpc.ConnectionTimeout(headerTimeout),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connectionWindow), grpc.NumStreamWorkers(callWorkers),
-		grpc.UnaryInterceptor(m.relaying(m.boundReplies(clients, m.unary))), grpc.ForceServerCodecV2(replyCodec{}), grpc.StreamInterceptor(m.relayingStreams(clients, stream)),
+		grpc.UnaryInterceptor(m.callPath(clients)), grpc.ForceServerCodecV2(replyCodec{}), grpc.StreamInterceptor(m.node.copy.Stream(m.relayStream(clients), stream)),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
 	m.serveQueues(server)
 	return server
@@ -156,43 +157,6 @@ var errLeaving = status.Error(codes.Unavailable, "requorum: this member or its g
 func (l *clientListener) leavingFor(ctx context.Context) context.Context {
 	from, _ := peer.FromContext(ctx)
 	return l.leavingOf(cmp.Or(jsonapi.RelayedFrom(ctx), from.Addr.String()))
-}
-
-// streamIn is a stream with another context.
-type streamIn struct {
-	grpc.ServerStream
-	ctx context.Context
-}
-
-func (s streamIn) Context() context.Context { return s.ctx }
-
-func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if _, ok := req.(*pb.StatusRequest); ok && m.node.isStranger() {
-		// etcd panics if it is asked before it has learned of itself.
-		header := &pb.ResponseHeader{ClusterId: uint64(m.node.Cluster().ID()), MemberId: uint64(m.node.id())}
-		return &pb.StatusResponse{Header: header, Version: version.Version, IsLearner: true, Errors: []string{status.Convert(errStranger).Message()}}, nil
-	}
-	m.calls.Add(1)
-	defer m.calls.Add(-1)
-	handler = m.evenAsLearner(info, handler)
-	switch r := req.(type) {
-	case *pb.StatusRequest, *pb.AuthenticateRequest:
-		// These and the member list show no keys, and clients find a member and log in by them. Stock etcd answers them for any certificate.
-		ctx = as(ctx, "")
-	case *pb.MemberListRequest:
-		ctx, handler = as(ctx, ""), m.listAtStableAddress(handler)
-	case *pb.HashKVRequest:
-		handler = m.withLogin(hashCurrent(handler))
-	case *pb.LeaseTimeToLiveRequest:
-		handler = m.withLogin(m.trueTimeLeft(m.timeLeftBesideRound(ctx, r, handler)))
-	case *pb.LeaseGrantRequest:
-		return m.grantInTime(ctx, func() (any, error) { return m.gate.Unary(ctx, req, info, m.node.sureOfOutcome(m.withLogin(handler))) })
-	case *pb.DefragmentRequest:
-		handler = m.withLogin(m.defragmentAll(m.defragmentFor(info.Server, handler)))
-	default:
-		handler = m.node.sureOfOutcome(m.withLogin(handler))
-	}
-	return m.gate.Unary(ctx, req, info, handler)
 }
 
 // clientPort shares one port between gRPC and HTTP. etcd does that by running gRPC inside net/http, which is
@@ -221,7 +185,7 @@ func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 	if onlyGRPC {
 		frames := &framedConn{Conn: conn}
 		raw.(*clientConn).frames.Store(frames)
-		return frames, loginOf(conn.ConnectionState()), nil
+		return frames, logins.OfCertificate(conn.ConnectionState()), nil
 	}
 	if err := errors.Join(conn.SetDeadline(time.Time{}), p.web.Give(conn)); err != nil {
 		return nil, nil, err

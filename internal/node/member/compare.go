@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/pki"
@@ -36,10 +37,10 @@ type sample struct {
 	Archived *fleet.Index `json:"archived,omitempty"`
 }
 
-var askMark = rpc.New[peerRef, sample]("peer/mark", pki.Member)
+var askMark = rpc.New[peering.Ref, sample]("peer/mark", pki.Member)
 
-func (m *member) giveMark(_ context.Context, ref peerRef) (sample, error) {
-	if err := m.expectPeer(ref); err != nil {
+func (m *member) giveMark(_ context.Context, ref peering.Ref) (sample, error) {
+	if err := m.others.Expect(ref); err != nil {
 		return sample{}, err
 	}
 	applied := fleet.Index(m.node.AppliedIndex()) // first, since an install replaces the backend
@@ -205,7 +206,7 @@ func (m *member) sampleOf(ctx context.Context, other fleet.MemberID) (sample, er
 	}
 	ask, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
-	theirs, err := askMark.Call(ask, m.peers, peerAddress(peer), peerOf(m.node.identity(), other))
+	theirs, err := askMark.Call(ask, m.others.Client, peering.Address(peer), peering.RefOf(m.node.identity(), other))
 	if err != nil {
 		return sample{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/sums"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -20,7 +21,7 @@ const markless = "TEST_MARKLESS"
 
 func init() {
 	if os.Getenv(markless) != "" {
-		askMark = rpc.New[peerRef, sample]("peer/unanswered", pki.Member)
+		askMark = rpc.New[peering.Ref, sample]("peer/unanswered", pki.Member)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/beat"
@@ -32,7 +33,7 @@ const (
 )
 
 // ping asks a voter of the same generation how it fares.
-var ping = rpc.New[peerRef, detect.Word]("peer/ping", pki.Member)
+var ping = rpc.New[peering.Ref, detect.Word]("peer/ping", pki.Member)
 
 // hearing is when a member last heard from whom.
 type hearing struct {
@@ -123,8 +124,8 @@ func (m *member) otherVoters() []fleet.MemberID {
 	return slices.DeleteFunc(m.node.membership().Voters(), func(id fleet.MemberID) bool { return id == m.node.id() })
 }
 
-func (m *member) answerPing(_ context.Context, ref peerRef) (detect.Word, error) {
-	if err := m.expectPeer(ref); err != nil {
+func (m *member) answerPing(_ context.Context, ref peering.Ref) (detect.Word, error) {
+	if err := m.others.Expect(ref); err != nil {
 		return detect.Word{}, err
 	}
 	w, _ := m.word(m.otherVoters())
@@ -194,7 +195,7 @@ func (m *member) ask(ctx context.Context, voters []fleet.MemberID) (words []dete
 			go func() {
 				ctx, cancel := context.WithTimeout(ctx, wordLife)
 				defer cancel()
-				word, err := ping.Call(ctx, m.peers, peerAddress(voter), peerOf(m.node.identity(), id))
+				word, err := ping.Call(ctx, m.others.Client, peering.Address(voter), peering.RefOf(m.node.identity(), id))
 				if err != nil {
 					<-ctx.Done() // one that refuses at once is not asked more often
 				}

@@ -62,7 +62,7 @@ func (m *member) controlCalls() http.Handler {
 	api.StreamBackup.HandleStream(mux, m.backUp)
 	api.ExportMember.HandleStream(mux, m.exportUnopened)
 	api.Vouch.Handle(mux, m.vouch)
-	m.followingCalls(mux)
+	m.node.copy.Handle(mux)
 	// An agent can give a lease and read the whole database.
 	return rpc.Only(pki.Identity{Role: pki.Agent, Name: string(m.Machine)}, mux)
 }
@@ -89,7 +89,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	s.OutOfDisk, s.CertificateEnds = m.growth.stopped.Load(), m.ending.end(time.Now())
 	m.disk.describe(m.node, &s)
 	if !m.Unbounded { // or else the record's bound is unknown, and an override asks for one
-		s.LeaseBound, s.WantedBound = m.node.bound.state()
+		s.LeaseBound, s.WantedBound = m.node.bound.State()
 	}
 	s.Promise = m.log.Load().promised()
 	m.pulse.describe(&s)
@@ -123,7 +123,7 @@ func (m *member) look(ctx context.Context, req api.LookRequest) (message.MemberS
 			return s, err
 		}
 		if s.Membership.Equal(before) {
-			s.Proved, s.Revision, s.LeaseWait = true, fleet.Revision(m.node.KV().Rev()), m.lessor.waitLeft()
+			s.Proved, s.Revision, s.LeaseWait = true, fleet.Revision(m.node.KV().Rev()), m.leases.Lessor().WaitLeft()
 			s.Kept, err = etcddb.KeptRevisions(m.node.Backend())
 			return s, err
 		}

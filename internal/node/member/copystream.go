@@ -19,6 +19,7 @@ import (
 	"requorum/internal/durable"
 	"requorum/internal/node/boltfile"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/sums"
 )
 
@@ -29,7 +30,7 @@ import (
 const restPoll, longestRest = 20 * time.Millisecond, 500 * time.Millisecond
 
 type copyHeading struct {
-	To peerRef
+	To peering.Ref
 	// Message is Raft's, with the snapshot's entry and membership.
 	Message []byte
 	State   boltfile.State
@@ -41,7 +42,7 @@ func rest(givesWay func() bool) {
 	}
 }
 
-func writeCopy(w io.Writer, to peerRef, made outgoing) error {
+func writeCopy(w io.Writer, to peering.Ref, made outgoing) error {
 	made.heading.To = to
 	if err := gob.NewEncoder(w).Encode(made.heading); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 )
@@ -160,7 +161,7 @@ func (m *member) boundReplay(ctx context.Context) {
 			m.node.markDue.Store(true)
 			marked = written
 		} else if m.node.markDue.Load() && m.node.HasLeader() { // the writes have ended, and a mark needs an entry
-			call, cancel := context.WithTimeout(ctx, tellWait)
+			call, cancel := context.WithTimeout(ctx, peering.TellWait)
 			_ = m.node.CommitNothing(call) // or at the next chore
 			cancel()
 		}

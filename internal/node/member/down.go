@@ -11,6 +11,7 @@ import (
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -102,7 +103,7 @@ func (m *member) lostPeers() []fleet.MemberID {
 func (m *member) lostAddresses() (addresses []string) {
 	for _, id := range m.lostPeers() {
 		if peer, found := m.node.membership().Find(id); found {
-			addresses = append(addresses, peerAddress(peer))
+			addresses = append(addresses, peering.Address(peer))
 		}
 	}
 	return addresses

@@ -18,6 +18,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/member/leases"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/pki"
 )
@@ -36,10 +37,6 @@ const (
 	// is not committed. It is about what etcd's 100 ms gather at full speed.
 	batchLimit = 1000
 )
-
-// checkpointEvery is how often the time left on a longer lease is logged. Each new leader would otherwise
-// start it afresh, and Requorum moves leaders by itself. Tests shorten it.
-var checkpointEvery = time.Minute
 
 // compactionRest is etcd's own pause between the batches of a compaction. Tests lengthen it.
 var compactionRest = 10 * time.Millisecond
@@ -93,7 +90,7 @@ func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 		BackendBatchInterval: BatchInterval, BackendBatchLimit: batchLimit,
 		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: m.Tuning.Compaction, CompactionSleepInterval: compactionRest,
 
-		LeaseCheckpointInterval: checkpointEvery,
+		LeaseCheckpointInterval: leases.CheckpointEvery,
 
 		MaxTxnOps: cmp.Or(uint(m.Tuning.TxnOps), d.MaxTxnOps), MaxRequestBytes: cmp.Or(uint(m.Tuning.RequestBytes), d.MaxRequestBytes),
 		MaxConcurrentStreams: d.MaxConcurrentStreams, WatchProgressNotifyInterval: m.Tuning.WatchProgress,

@@ -19,6 +19,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/threads"
@@ -123,7 +124,7 @@ func (m *member) orderCopy(ctx context.Context, req message.FillRequest) (passed
 		if len(sources[i].URLs) == 0 {
 			continue
 		}
-		busyWith, err := sendCopy.Call(ctx, m.peers, peerAddress(sources[i]), copyRequest{peerOf(self, sources[i].ID), self.Member, m.Address.Peer, req.Urgent})
+		busyWith, err := sendCopy.Call(ctx, m.others.Client, peering.Address(sources[i]), copyRequest{peering.RefOf(self, sources[i].ID), self.Member, m.Address.Peer, req.Urgent})
 		switch {
 		case busyWith != nil:
 			failure = errSourcesBusy
@@ -151,7 +152,7 @@ func (m *member) takeCopy(_ context.Context, body io.Reader) (none rpc.None, err
 	if err != nil {
 		return none, err
 	}
-	if err := m.expectPeer(in.heading.To); err != nil {
+	if err := m.others.Expect(in.heading.To); err != nil {
 		return none, err
 	}
 	defer endTurnIfSlow(c.turn, in.heading.State.Bytes())()

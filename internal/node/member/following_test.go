@@ -24,6 +24,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/member/relay"
 	"requorum/internal/node/volume"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
@@ -212,7 +213,7 @@ func TestAMemberOfACopyKeepsTheWayToAnOldClusterThatIsStopped(t *testing.T) {
 		_, err := api.NoteOld.Call(c.context(), c.operator, p.Address.Control, api.NoteOldRequest{Identity: p.Identity, Old: early})
 		return err
 	})
-	require.Equal(t, early, readDismissed(p.Volume))
+	require.Equal(t, early, relay.ReadDismissed(p.Volume))
 	eventually(t, func() error {
 		_, err := api.PartRelay.Call(c.context(), c.operator, p.Address.Control, api.PartRequest{Identity: p.Identity, Old: old})
 		return err

@@ -72,7 +72,7 @@ func (m *member) stopVoting(req api.FreezeRequest, lastTerm fleet.Term) (fleet.I
 	m.log.Load().set.Enter(fleet.Identity{})
 	// A stream to a dead peer can block for seconds, and applying that peer's removal would wait for it.
 	m.peerConns.closeAll()
-	go m.peers.CloseIdleConnections() // a peer's own freeze would fail the next call on one
+	go m.others.Client.CloseIdleConnections() // a peer's own freeze would fail the next call on one
 	return id, nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/room"
 	"requorum/internal/durable"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -91,13 +92,13 @@ func (m *member) judgeGrowth(disk room.Disk) (stopped bool) {
 
 func (m *member) cramped(bytes int64) bool { return !diskOf(m.dataDir()).Takes(bytes, room.Choice) }
 
-var askOutOfDisk = rpc.New[peerRef, bool]("peer/out-of-disk", pki.Member)
+var askOutOfDisk = rpc.New[peering.Ref, bool]("peer/out-of-disk", pki.Member)
 
 // outOfDiskWait leaves a call time to commit within etcdctl's default of 5 s.
 const outOfDiskWait = 3 * time.Second
 
-func (m *member) answerOutOfDisk(_ context.Context, ref peerRef) (bool, error) {
-	if err := m.expectPeer(ref); err != nil {
+func (m *member) answerOutOfDisk(_ context.Context, ref peering.Ref) (bool, error) {
+	if err := m.others.Expect(ref); err != nil {
 		return false, err
 	}
 	return m.growth.stopped.Load(), nil
@@ -111,6 +112,6 @@ func (m *member) isOutOfDisk(ctx context.Context, id fleet.MemberID) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, outOfDiskWait)
 	defer cancel()
-	stopped, _ := askOutOfDisk.Call(ctx, m.peers, peerAddress(peer), peerOf(m.node.identity(), id)) // the alarm of one that is dead may be ended
+	stopped, _ := askOutOfDisk.Call(ctx, m.others.Client, peering.Address(peer), peering.RefOf(m.node.identity(), id)) // the alarm of one that is dead may be ended
 	return stopped
 }

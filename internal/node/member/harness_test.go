@@ -29,6 +29,8 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/member/leases"
+	"requorum/internal/node/member/logins"
 	"requorum/internal/node/threads"
 	"requorum/internal/node/volume"
 	"requorum/internal/node/walfile"
@@ -46,9 +48,9 @@ func TestMain(m *testing.M) {
 		walfile.UseSmallSegments()
 		os.Exit(m.Run())
 	}
-	checkpointEvery, bodyTimeout = 2*time.Second, 10*time.Second
+	leases.CheckpointEvery, bodyTimeout = 2*time.Second, 10*time.Second
 	if idle, err := time.ParseDuration(os.Getenv(forgetful) + "s"); err == nil {
-		tokenIdle = idle
+		logins.TokenIdle = idle
 	}
 	if os.Getenv(endlessCompaction) != "" {
 		compactionRest = time.Hour

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"requorum/internal/lab/known"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -86,7 +87,7 @@ func (p *process) sendSlowCopies() {
 	l, err := net.Listen("tcp", joiner.Address.Peer)
 	require.NoError(t, err)
 	go rpc.Serve(t.Context(), l, creds, mux) //nolint:errcheck // it ends with the test
-	client, order := joiner.peerClient(), copyRequest{peerRef: peerOf(joiner.Identity, p.Identity.Member), To: joiner.Identity.Member, Address: joiner.Address.Peer}
+	client, order := joiner.peerClient(), copyRequest{Ref: peering.RefOf(joiner.Identity, p.Identity.Member), To: joiner.Identity.Member, Address: joiner.Address.Peer}
 	go func() {
 		for ok := true; ok; ok = pace.Sleep(t.Context(), pace.ChoreEvery) {
 			if errOf(sendCopy.Call(t.Context(), client, p.Address.Peer, order)) == nil {

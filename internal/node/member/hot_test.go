@@ -24,6 +24,7 @@ import (
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/keptlog"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/wire/api"
 )
 
@@ -139,11 +140,11 @@ func TestAnOldMemberGetsNoLeaseFromOneThatWasCarried(t *testing.T) {
 	t.Parallel()
 	c, members := whole(t)
 	k, p := c.newKeeper(), members[2]
-	before := peerOf(members[0].Identity, p.Identity.Member)
+	before := peering.RefOf(members[0].Identity, p.Identity.Member)
 	k.recoverHot(p, k.attach(members[0]))
 	peers := p.peerClient()
 	require.Equal(t, fleet.Mismatch, fleet.ReasonOf(errOf(challenge.Call(c.context(), peers, p.Address.Peer, before))))
-	require.NoError(t, errOf(challenge.Call(c.context(), peers, p.Address.Peer, peerOf(p.Identity, p.Identity.Member))))
+	require.NoError(t, errOf(challenge.Call(c.context(), peers, p.Address.Peer, peering.RefOf(p.Identity, p.Identity.Member))))
 }
 
 // A leader counts itself when its save returns. If the freeze let the save go before it ended the term,

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"requorum/internal/node/member/logins"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -34,9 +36,9 @@ func TestARollRevivesNoToken(t *testing.T) {
 	creds, err := pki.Load(members[0].Credentials)
 	require.NoError(t, err)
 	peer, ctx := rpc.NewClient(creds, pki.Member), c.bulkContext()
-	knows := func(ctx context.Context, p *process, enough func(bequest) bool) bool {
+	knows := func(ctx context.Context, p *process, enough func(logins.Bequest) bool) bool {
 		return pace.Poll(ctx, func() (bool, error) {
-			known, err := askLogins.Call(ctx, peer, p.Address.Peer, peerOf(p.Identity, p.Identity.Member))
+			known, err := logins.AskLogins.Call(ctx, peer, p.Address.Peer, peering.RefOf(p.Identity, p.Identity.Member))
 			return err == nil && enough(known), nil
 		}) == nil
 	}
@@ -47,7 +49,7 @@ func TestARollRevivesNoToken(t *testing.T) {
 	login := members[0].login()
 	time.Sleep(idle * 5 / 4)
 	for _, p := range members { // one may have heard of the login late
-		require.True(t, knows(ctx, p, func(b bequest) bool {
+		require.True(t, knows(ctx, p, func(b logins.Bequest) bool {
 			return !slices.ContainsFunc(slices.Collect(maps.Values(b.Used)), func(age time.Duration) bool { return age < idle*5/4 })
 		}))
 	}
@@ -57,7 +59,7 @@ func TestARollRevivesNoToken(t *testing.T) {
 			require.LessOrEqual(t, tries, 5, "it knows of nothing from before its start")
 			began := time.Now()
 			restart(p)
-			inherited = knows(c.contextFor(2*changeTimeout), p, func(b bequest) bool { return b.Covers > time.Since(began) })
+			inherited = knows(c.contextFor(2*changeTimeout), p, func(b logins.Bequest) bool { return b.Covers > time.Since(began) })
 		}
 	}
 	kv := pb.NewKVClient(members[0].dial(c.tenant))
@@ -66,27 +68,4 @@ func TestARollRevivesNoToken(t *testing.T) {
 		return status.Code(err) != codes.Unavailable, nil
 	}))
 	require.ErrorIs(t, err, rpctypes.ErrGRPCInvalidAuthToken)
-}
-
-func TestAnInheritedTokenEndsWhenItWouldHave(t *testing.T) {
-	began := time.Now()
-	after := func(idles float64) time.Time { return began.Add(time.Duration(idles * float64(tokenIdle))) }
-	elder := logins{began: began}
-	elder.note("old", false, began)
-	elder.note("recent", false, after(2))
-	elder.note("recent", true, after(2.1))
-	elder.note("own", true, after(2.1))
-	heir := logins{began: after(2.5)}
-	heir.note("own", true, after(2.5))
-	heir.inherit(elder.bequest(time.Time{}, after(2.5)), after(2.5))
-
-	require.True(t, heir.state("old", after(2.5)).Ended)
-	require.True(t, heir.state("unknown", after(2.5)).Ended)
-	require.True(t, heir.state("recent", after(3.09)).Live)
-	require.True(t, heir.state("recent", after(3.11)).Ended)
-	require.True(t, heir.state("own", after(3.49)).Live)
-
-	young, next := logins{began: after(2)}, logins{began: after(2.5)}
-	next.inherit(young.bequest(time.Time{}, after(2.5)), after(2.5))
-	require.Zero(t, next.state("unknown", after(2.9)), "nobody knows yet")
 }

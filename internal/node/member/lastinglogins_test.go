@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,7 +19,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
+	"requorum/internal/node/member/logins"
+	"requorum/internal/node/member/peering"
 )
 
 func TestAnEndedTokenStaysEndedWhenEveryMemberRestarts(t *testing.T) {
@@ -57,14 +57,14 @@ func TestAnEndedTokenStaysEndedWhenEveryMemberRestarts(t *testing.T) {
 
 func serialOf(login context.Context) string {
 	fields, _ := metadata.FromOutgoingContext(login)
-	return parseToken(fields.Get(rpctypes.TokenFieldNameGRPC)[0]).serial
+	return strings.Split(fields.Get(rpctypes.TokenFieldNameGRPC)[0], ".")[1]
 }
 
 // awaitUse returns once the member knows of a use of the token since a time.
 func (p *process) awaitUse(serial string, since time.Time) {
 	peer := p.peerClient()
 	require.Eventually(p.c.t, func() bool {
-		all, _ := askLogins.Call(p.c.context(), peer, p.Address.Peer, peerOf(p.Identity, p.Identity.Member))
+		all, _ := logins.AskLogins.Call(p.c.context(), peer, p.Address.Peer, peering.RefOf(p.Identity, p.Identity.Member))
 		age, found := all.Used[serial]
 		return found && age <= time.Since(since)
 	}, soon, askAgain)
@@ -82,9 +82,8 @@ func TestAUseOfATokenOutlastsItsMemberAndTheRestartOfTheOthers(t *testing.T) {
 	kv := pb.NewKVClient(members[0].dial(c.tenant))
 	eventually(t, func() error { return errOf(kv.Range(login, &pb.RangeRequest{Key: key})) })
 	require.Eventually(t, func() bool {
-		var noted notedLogins
-		text, _ := os.ReadFile(filepath.Join(other.Volume, loginsFile))
-		return (&member{Config: other.Config}).loginsEnvelope().Open(text, &noted) == nil && noted.Used[serialOf(login)] >= used.Unix()
+		noted, err := logins.ReadNote(other.Volume, other.Identity.UID)
+		return err == nil && noted.Used[serialOf(login)] >= used.Unix()
 	}, soon, askAgain)
 	for _, p := range members {
 		p.kill()
@@ -103,50 +102,9 @@ func TestAMemberThatMissedALoginIsToldLater(t *testing.T) {
 	unheard.Store(true)
 	began := time.Now()
 	serial := serialOf(first.login())
-	time.Sleep(2 * askWait) // in which the first telling fails
+	time.Sleep(2 * peering.AskWait) // in which the first telling fails
 	unheard.Store(false)
 	deaf.awaitUse(serial, began.Add(-time.Second))
-}
-
-func TestATokenIsLiveAfterARestartExactlyIfItWasUsedLately(t *testing.T) {
-	began := time.Now().Truncate(time.Second)
-	after := func(idles float64) time.Time { return began.Add(time.Duration(idles * float64(tokenIdle))) }
-	l := logins{began: began}
-	idle, justEnded, used := newSerial(1, began), newSerial(1, began), newSerial(1, began)
-	l.note(idle, true, began)
-	l.note(justEnded, false, after(0.99))
-	l.note(used, true, after(1.01))
-	l.note("1-UNDATED", true, after(1.01))
-	l.note("1-AHEAD", true, after(9))
-	require.NotContains(t, l.noted().Used, idle, "its date says as much")
-
-	restarted := logins{began: after(2)}
-	restarted.inherit(l.noted().bequest(after(2)), after(2))
-	for _, serial := range []string{idle, justEnded, newSerial(1, after(0.99)), "1-UNUSED", "1-AHEAD"} {
-		require.Equal(t, loginState{Ended: true}, restarted.state(serial, after(2)), serial)
-	}
-	for _, serial := range []string{used, "1-UNDATED"} {
-		require.True(t, restarted.state(serial, after(2)).Live, serial)
-		require.True(t, restarted.state(serial, after(2.02)).Ended, serial)
-	}
-}
-
-func TestAFreshTokenIsLiveAtAMemberThatWasNeverTold(t *testing.T) {
-	now := time.Now()
-	survivor := logins{began: now.Add(-2 * tokenIdle)}
-	for _, made := range []time.Time{now.Add(-tokenIdle * 9 / 10), now.Add(time.Second)} {
-		require.True(t, mayBeLive([]loginState{survivor.state(newSerial(1, made), now), {Ended: true}}), made)
-	}
-}
-
-func TestAnUpgradeRevivesNoTokenOfAnEarlierRelease(t *testing.T) {
-	now := time.Now()
-	upgraded := logins{began: now}
-	var result error
-	if state := upgraded.state("1-UNDATED", now); mayBeLive([]loginState{state, state, state}) {
-		result = errors.New("nobody knows of a use, and it is taken")
-	}
-	known.Bug{Name: "an-upgrade-revives-undated-tokens", Symptom: "it is taken"}.Always(t, result)
 }
 
 func TestAMemberThatIsToldToStopNotesItsLastUses(t *testing.T) {
@@ -186,7 +144,7 @@ func TestATokensFirstUseInAWhileIsNotedAtOnce(t *testing.T) {
 	kv := pb.NewKVClient(p.dial(c.tenant))
 	eventually(t, func() error { return errOf(kv.Range(login, &pb.RangeRequest{Key: key})) })
 	require.Eventually(t, func() bool {
-		text, _ := os.ReadFile(filepath.Join(p.Volume, loginsFile))
+		text, _ := os.ReadFile(filepath.Join(p.Volume, "logins.json"))
 		return strings.Contains(string(text), serialOf(login))
 	}, soon, askAgain)
 }
@@ -202,16 +160,16 @@ func TestAMemberThatStartsAsksASilentPeerAgain(t *testing.T) {
 	serial := silent.hearOfALogin()
 	silent.signal(syscall.SIGSTOP)
 	serve(time.Hour, restarted.run())
-	time.Sleep(changeTimeout + askWait) // in which the first asking fails
+	time.Sleep(changeTimeout + peering.AskWait) // in which the first asking fails
 	silent.signal(syscall.SIGCONT)
 	restarted.awaitUse(serial, time.Time{})
 }
 
 // hearOfALogin has only this member know of a token, as if the one that had told it were lost.
 func (p *process) hearOfALogin() (serial string) {
-	serial = newSerial(1, time.Now())
-	news, peer := loginsRequest{peerOf(p.Identity, p.Identity.Member), []string{serial}}, p.peerClient()
-	eventually(p.c.t, func() error { return errOf(noteLogins.Call(p.c.context(), peer, p.Address.Peer, news)) })
+	serial = logins.NewSerial(1, time.Now())
+	news, peer := logins.LoginsRequest{Ref: peering.RefOf(p.Identity, p.Identity.Member), Serials: []string{serial}}, p.peerClient()
+	eventually(p.c.t, func() error { return errOf(logins.NoteLogins.Call(p.c.context(), peer, p.Address.Peer, news)) })
 	return serial
 }
 
@@ -231,22 +189,4 @@ func TestMembersThatMeetAgainAfterARecoveryLearnWhatTheyMissed(t *testing.T) {
 	source.change(fleet.AddLearner, second)
 	second.awaitUse(sources, time.Time{})
 	source.awaitUse(seconds, time.Time{})
-}
-
-func TestAUseJustBeforeACrashKeepsItsTokenLive(t *testing.T) {
-	made := time.Now().Truncate(time.Second)
-	l, serial, used := logins{began: made}, newSerial(1, made), made.Add(untoldFor()/2)
-	l.note(serial, true, made)
-	noted := l.noted()
-	if news := l.note(serial, true, used); news {
-		noted = l.noted()
-	}
-	restarted, later := logins{began: used}, used.Add(tokenIdle-time.Second)
-	restarted.inherit(noted.bequest(used), used)
-	require.True(t, l.state(serial, later).Live)
-	var result error
-	if !restarted.state(serial, later).Live {
-		result = errors.New("it ends early")
-	}
-	known.Bug{Name: "a-crash-forgets-a-tokens-last-use", Symptom: "it ends early"}.Always(t, result)
 }

@@ -3,19 +3,15 @@ package member
 import (
 	"bytes"
 	"io"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/livegate"
 )
 
 // farWriter delivers each write after a delay that no other adds to, as a long link does.
@@ -77,30 +73,4 @@ func TestALeaderWhoseRoundsAreLateNamesNoTimeThatASuccessorMightNotHonour(t *tes
 			}
 		})
 	}
-}
-
-func TestARenewalWaitsForASecondRoundOnlyIfThatMayComeInTime(t *testing.T) {
-	const quick, slow = time.Millisecond, 850 * time.Millisecond
-	withGate(t, func(t *testing.T, g *livegate.Gate, e *standIn) {
-		m := &member{gate: g, node: &node{EtcdServer: new(etcdserver.EtcdServer)}} // with no election time-out, every round is too old
-		waitAfter := func(took time.Duration, rounds, sideBySide int) time.Duration {
-			time.Sleep(livegate.BarrierLife) // for those that nobody waits for
-			synctest.Wait()
-			e.commitTime = took
-			for range rounds {
-				var calls sync.WaitGroup
-				for range sideBySide {
-					calls.Go(func() { require.NoError(t, g.Enter(t.Context())) })
-					time.Sleep(quick)
-				}
-				calls.Wait()
-			}
-			began := time.Now()
-			m.proveIfLate(t.Context())
-			return time.Since(began)
-		}
-		require.Equal(t, livegate.SlowRound, waitAfter(slow, 1, 4), "one pause can hold up several rounds")
-		require.Zero(t, waitAfter(slow, 2, 1), "over a slow link it only holds the reply up")
-		require.Positive(t, waitAfter(quick, 1, 1), "the link is quick again")
-	})
 }

@@ -23,7 +23,7 @@ func (m *member) evenAsLearner(info *grpc.UnaryServerInfo, handler grpc.UnaryHan
 		defer refuseAsStranger(m.node.isStranger, &err)
 		reply, err = handler(ctx, req)
 		if errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner) {
-			reply, err = m.passwordCalls(ctx, req, info, func(ctx context.Context, req any) (any, error) {
+			reply, err = m.logins.PasswordCalls(ctx, req, info, func(ctx context.Context, req any) (any, error) {
 				method := reflect.ValueOf(info.Server).MethodByName(path.Base(info.FullMethod))
 				results := method.Call([]reflect.Value{reflect.ValueOf(ctx), reflect.ValueOf(req)})
 				err, _ := results[1].Interface().(error)

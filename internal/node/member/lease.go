@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -23,7 +24,7 @@ const (
 
 // challenge is answered after a fresh synced write to an unsealed volume. The reply is how long a
 // lease lasts, or zero if the voter does not know that its generation has opened.
-var challenge = rpc.New[peerRef, time.Duration]("peer/challenge", pki.Member)
+var challenge = rpc.New[peering.Ref, time.Duration]("peer/challenge", pki.Member)
 
 func (m *member) takeLease(_ context.Context, l api.Lease) (none rpc.None, err error) {
 	if err := m.expect(l.Identity); err != nil {
@@ -68,11 +69,11 @@ func (m *member) challengeVoters(ctx context.Context) error {
 	var all errgroup.Group
 	for i, id := range voters {
 		all.Go(func() (err error) {
-			ref := peerOf(self, id)
+			ref := peering.RefOf(self, id)
 			if voter, _ := members.Find(id); id == m.node.id() {
 				lengths[i], err = m.answerChallenge(ctx, ref)
 			} else {
-				lengths[i], err = challenge.Call(ctx, m.peers, peerAddress(voter), ref)
+				lengths[i], err = challenge.Call(ctx, m.others.Client, peering.Address(voter), ref)
 			}
 			return err
 		})
@@ -95,9 +96,9 @@ func (m *member) challengeVoters(ctx context.Context) error {
 	return nil
 }
 
-func (m *member) answerChallenge(_ context.Context, req peerRef) (time.Duration, error) {
+func (m *member) answerChallenge(_ context.Context, req peering.Ref) (time.Duration, error) {
 	self, lease := m.node.identity(), m.notes.lease()
-	if peerOf(self, self.Member) != req {
+	if peering.RefOf(self, self.Member) != req {
 		return 0, fleet.Refuse(fleet.Mismatch, "this is member %s in generation %d, not %+v", self.Member, self.Generation(), req)
 	}
 	// After the write, the manifest must still be this identity's, and unsealed.

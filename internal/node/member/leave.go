@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -31,7 +32,7 @@ const (
 )
 
 // seeOff tells a voter that it is about to be removed, and returns when its clients have left.
-var seeOff = rpc.New[peerRef, rpc.None]("peer/see-off", pki.Member)
+var seeOff = rpc.New[peering.Ref, rpc.None]("peer/see-off", pki.Member)
 
 // stop gives the lead and the clients to the other members.
 func (m *member) stop(ctx context.Context) {
@@ -63,12 +64,12 @@ func (m *member) warnOfRemoval(ctx context.Context, voter fleet.Peer) {
 	if voter.ID == m.node.id() {
 		m.closeClientPort(ctx)
 	} else if m.node.port.hearing.lately(voter.ID) {
-		_, _ = seeOff.Call(ctx, m.peers, peerAddress(voter), peerOf(m.node.identity(), voter.ID)) // it is removed either way
+		_, _ = seeOff.Call(ctx, m.others.Client, peering.Address(voter), peering.RefOf(m.node.identity(), voter.ID)) // it is removed either way
 	}
 }
 
-func (m *member) seeClientsOff(ctx context.Context, ref peerRef) (none rpc.None, _ error) {
-	if err := m.expectPeer(ref); err != nil {
+func (m *member) seeClientsOff(ctx context.Context, ref peering.Ref) (none rpc.None, _ error) {
+	if err := m.others.Expect(ref); err != nil {
 		return none, err
 	}
 	m.closeClientPort(context.WithoutCancel(ctx))

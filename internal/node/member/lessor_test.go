@@ -3,10 +3,8 @@ package member
 import (
 	"context"
 	"errors"
-	"path/filepath"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -14,13 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/lease"
-	"go.etcd.io/etcd/server/v3/storage/backend"
-	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/message"
+	"requorum/internal/node/member/leases"
 )
 
 // renewals checks that no lease ends before the TTL that its renewal was answered with. A slow machine
@@ -102,33 +97,6 @@ func TestARenewalHoldsForItsWholeTTL(t *testing.T) {
 	}
 	renewing.Wait()
 	r.check()
-}
-
-// etcd schedules another checkpoint for each one that it applies, and a renewal's own entry is one of those.
-func TestRenewalsDoNotMultiplyALeasesCheckpoints(t *testing.T) {
-	t.Parallel()
-	const every, id, renewed = 2 * time.Second, 7, 5
-	be := backend.NewDefaultBackend(zap.NewNop(), filepath.Join(t.TempDir(), "db"))
-	defer be.Close()
-	etcds := lease.NewLessor(zap.NewNop(), be, membership.NewCluster(nil), lease.LessorConfig{CheckpointInterval: every})
-	defer etcds.Stop()
-	var logged atomic.Int64
-	etcds.SetCheckpointer((&tenantLessor{Lessor: etcds}).checkpointBy(every, func() bool { return true }, func(_ context.Context, req *pb.LeaseCheckpointRequest) (err error) {
-		logged.Add(int64(len(req.Checkpoints)))
-		for _, c := range req.Checkpoints {
-			err = errors.Join(err, etcds.Checkpoint(lease.LeaseID(c.ID), c.Remaining_TTL))
-		}
-		return err
-	}))
-	etcds.Promote(0)
-	began := time.Now()
-	_, err := etcds.Grant(id, 3600)
-	require.NoError(t, err)
-	for range renewed {
-		require.NoError(t, etcds.Checkpoint(id, 0))
-	}
-	require.Eventually(t, func() bool { return logged.Load() >= 2 }, 2*soon, 50*time.Millisecond, "the checkpoints stopped")
-	require.LessOrEqual(t, logged.Load(), int64(time.Since(began)/every))
 }
 
 // Raft has a leader throughout, so checkpoints go on. The next leader starts from the last.
@@ -251,17 +219,6 @@ func TestALeaseThatIsOverdueShowsNoNegativeTime(t *testing.T) {
 	}
 }
 
-func TestTheTimeLeftIsNegativeOnlyForALeaseThatHasGone(t *testing.T) {
-	m := &member{lessor: new(tenantLessor)}
-	for granted, want := range map[int64]int64{2: 0, 0: -1} {
-		reply, err := m.trueTimeLeft(func(context.Context, any) (any, error) {
-			return &pb.LeaseTimeToLiveResponse{GrantedTTL: granted, TTL: -1}, nil
-		})(t.Context(), nil)
-		require.NoError(t, err)
-		require.Equal(t, want, reply.(*pb.LeaseTimeToLiveResponse).TTL)
-	}
-}
-
 // The gates open at once, and the leader repays the outage at its next beat.
 func TestTheTimeLeftOnALeaseNeverCountsAnOutage(t *testing.T) {
 	t.Parallel()
@@ -342,7 +299,7 @@ func TestNoTenantLeaseRunsOutWhileOnlyHeartbeatsPass(t *testing.T) {
 	wake()
 	alive, err := client.Leases(c.context())
 	require.NoError(t, err)
-	require.True(t, len(alive.Leases) == 1 || !inTime || time.Since(woke) > lastCall, "it was revoked in the outage")
+	require.True(t, len(alive.Leases) == 1 || !inTime || time.Since(woke) > leases.LastCall, "it was revoked in the outage")
 }
 
 // Raft logs an empty entry in place of a membership change that it drops, and etcd takes that for an election.

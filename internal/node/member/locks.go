@@ -23,6 +23,7 @@ import (
 
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/member/logins"
 	"requorum/internal/node/pace"
 )
 
@@ -139,7 +140,7 @@ func (q queues) take(ctx context.Context, name []byte, id int64, value []byte) (
 
 // leave outwaits a shut gate, since a call is often given up in an outage. After a few tries the lease ends the key.
 func (q queues) leave(ctx context.Context, p *place) {
-	ctx = context.WithValue(ctx, leaderJudges{}, "") // its login may be what ended
+	ctx = logins.JudgedByLeader(ctx, "") // its login may be what ended
 	for range leaveTries {
 		if q.member.gate.Await(ctx, math.MaxInt64) != nil {
 			return
@@ -172,7 +173,7 @@ func (q queues) await(ctx context.Context, p *place) error {
 	if err := q.member.gate.Enter(ctx); err != nil {
 		return livegate.UnknownOutcome(err)
 	}
-	if err := q.member.stillIn(ctx); err != nil {
+	if err := q.member.logins.StillIn(ctx); err != nil {
 		return err
 	}
 	own, err := q.local.Get(ctx, p.key)
@@ -189,7 +190,7 @@ func (q queues) await(ctx context.Context, p *place) error {
 	}
 	p.header = again.Header
 	if !again.Succeeded {
-		if q.member.lessor.Lookup(lease.LeaseID(p.lease)) != nil {
+		if q.member.leases.Lessor().Lookup(lease.LeaseID(p.lease)) != nil {
 			return errPlaceLost
 		}
 		return concurrency.ErrSessionExpired

@@ -18,7 +18,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/proto"
 )
 
 func (c *cluster) logInAsRoot(client *clientv3.Client) (login context.Context) {
@@ -136,17 +135,4 @@ func TestAUserWithNoNameIsNotBlamedOnTheToken(t *testing.T) {
 		}
 		return nil
 	})
-}
-
-func TestEveryEntryThatBeginsOrEndsALoginIsKnown(t *testing.T) {
-	for r, changes := range map[*pb.InternalRaftRequest]bool{
-		{AuthEnable: &pb.AuthEnableRequest{}}: true, {AuthDisable: &pb.AuthDisableRequest{}}: true,
-		{AuthUserAdd: &pb.AuthUserAddRequest{}}: true, {AuthUserDelete: &pb.AuthUserDeleteRequest{}}: true,
-		{AuthUserChangePassword: &pb.AuthUserChangePasswordRequest{}}: true, {Put: &pb.PutRequest{}}: false,
-	} {
-		r.Header = &pb.RequestHeader{ID: 1}
-		entry, err := proto.Marshal(r)
-		require.NoError(t, err)
-		require.Equal(t, changes, changesLogins(entry), "%v", r)
-	}
 }

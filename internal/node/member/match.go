@@ -48,13 +48,6 @@ func newMatcher(m *member) *matcher {
 	return &matcher{member: m, wanted: make(chan struct{}, 1), progress: make(chan struct{}, 1), news: notify.NewNotifier()}
 }
 
-func leaveToken(in chan<- struct{}) {
-	select {
-	case in <- struct{}{}:
-	default:
-	}
-}
-
 // noteAttempt comes before anything can refuse an entry, since the other copies may not refuse it.
 func (n *node) noteAttempt(r *pb.InternalRaftRequest) {
 	if !keepsMark(r) {
@@ -93,7 +86,7 @@ func (n *node) AwaitMatch(ctx context.Context, reply any) error {
 		} else if n.Barred() {
 			return gate.ErrBarred
 		}
-		leaveToken(n.port.matcher.wanted)
+		pace.Signal(n.port.matcher.wanted)
 		select {
 		case <-news:
 		case <-ctx.Done():
@@ -210,7 +203,7 @@ func (x *matcher) match(theirs sums.Mark, keys *sums.KeySum) bool {
 	before := db.Matched()
 	same := db.Match(theirs, keys)
 	if db.Matched() != before {
-		leaveToken(x.progress)
+		pace.Signal(x.progress)
 		x.news.Notify()
 	}
 	return same

@@ -17,6 +17,10 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/member/leases"
+	"requorum/internal/node/member/logins"
+	"requorum/internal/node/member/peering"
+	"requorum/internal/node/member/relay"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/threads"
@@ -42,9 +46,10 @@ type member struct {
 	lock   *volume.Lock
 	logDir os.FileInfo
 	notes  *notes
-	peers  *http.Client
+	others peering.Others
 	node   *node
-	lessor *tenantLessor
+	leases *leases.Leases
+	logins *logins.Logins
 	gate   *livegate.Gate
 	disk   disk
 	pulse  pulse
@@ -57,7 +62,6 @@ type member struct {
 	keepers   *http.Client
 	peerConns connections
 	clients   atomic.Pointer[clientServers]
-	logins    logins
 	ending    endingCertificate
 	// latency is the last that it reported.
 	latency atomic.Int64
@@ -90,6 +94,7 @@ func Run(ctx context.Context, c Config) error {
 
 func (m *member) run(ctx context.Context) error {
 	m.gate, m.node.port.matcher = livegate.New(m.node), newMatcher(m)
+	m.node.copy = relay.Copy{Member: forParts{m}, Gate: m.gate, Identity: m.Identity, Volume: m.Volume}
 	control, err1 := net.Listen("tcp", m.Address.Control)
 	clients, err2 := net.Listen("tcp", m.Address.Client)
 	peers, err3 := rpc.ListenForRaft(ctx, m.Address.Peer, rpc.RaftTimeout)
@@ -111,10 +116,10 @@ func (m *member) run(ctx context.Context) error {
 		go m.proposeAgain(life)
 		go m.keepContact(life)
 		go m.catchUpWatches(life)
-		go m.shareLogins(life)
+		go m.logins.Share(life)
 		go m.commitOften(life)
 		go m.renewLease(life)
-		go m.holdTenantLeases(life)
+		go m.leases.Run(life)
 		go m.boundReplay(life)
 		go m.releaseLog(life)
 		go m.compareCopies(life)
@@ -133,7 +138,9 @@ func (m *member) run(ctx context.Context) error {
 		return context.Cause(life)
 	case <-ctx.Done():
 		m.stop(life)
-		m.leaveLogins(life)
+		if m.isBooted() {
+			m.logins.Leave(life)
+		}
 		return nil
 	}
 }
@@ -181,11 +188,11 @@ func open(c Config) (*member, error) {
 	}
 	m := &member{
 		Config: c, creds: creds, lock: lock, logDir: logDir, notes: notes,
-		peers: rpc.NewClient(creds, pki.Member), node: &node{barredByNotes: notes.barred()}, booted: make(chan struct{}),
+		node: &node{barredByNotes: notes.barred()}, booted: make(chan struct{}),
 		keepers: rpc.NewLinkClient(creds, pki.Agent), replies: newReplies(),
 	}
 	m.manifest.Store(&manifest)
-	m.readLogins()
+	m.others = peering.Others{Client: rpc.NewClient(creds, pki.Member), Self: m.node.identity, Membership: m.node.membership}
 	m.node.self.Store(&c.Identity)
 	return m, nil
 }
@@ -212,8 +219,7 @@ func (m *member) boot(ctx context.Context) error {
 	if err := etcddir.DropLeftovers(m.dataDir()); err != nil { // this boot may have repaired the log
 		return err
 	}
-	m.lessor = interposeLessor(m.node)
-	m.orderLogins()
+	m.interposeParts()
 	m.answerPolls()
 	if err := m.alignMirrors(ctx); err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -16,6 +15,9 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/member/leases"
+	"requorum/internal/node/member/peering"
+	"requorum/internal/node/member/relay"
 	"requorum/internal/node/orphans"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/peerlink"
@@ -29,14 +31,13 @@ const snapshotGap = 4000
 // node is the etcd server, in Requorum's terms.
 type node struct {
 	*etcdserver.EtcdServer
-	// cutOver is when this process saw its cluster stop following another, if it did.
-	cutOver atomic.Pointer[time.Time]
-	raft    *etcdhooks.Raft
+	raft *etcdhooks.Raft
 	// self changes its generation when the member is carried, and its ID too when it rejoins.
 	self      atomic.Pointer[fleet.Identity]
 	sums      *sums.Guard
 	orphans   orphans.Leases
-	bound     leaseBound
+	bound     leases.Bound
+	copy      relay.Copy
 	alarmAges alarmAges
 	// voter stays false until the server is set, so the gate asks nothing else before then.
 	voter atomic.Bool
@@ -104,7 +105,7 @@ func (n *node) followSnapshot(ctx context.Context) {
 	if !n.HasLeader() || etcdhooks.ConsistentIndex(n.EtcdServer).ConsistentIndex() <= n.AppliedIndex()+snapshotGap {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, tellWait)
+	ctx, cancel := context.WithTimeout(ctx, peering.TellWait)
 	defer cancel()
 	nothing, _ := proto.Marshal(&pb.InternalRaftRequest{Header: &pb.RequestHeader{}, Alarm: &pb.AlarmRequest{}}) // it has no field that can fail
 	_ = n.port.Propose(ctx, nothing)                                                                             // or at the next beat

@@ -1,11 +1,8 @@
 package member
 
 import (
-	"errors"
 	"fmt"
-	"strconv"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -15,31 +12,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
-)
 
-func TestFewPasswordsAreHashedAtOnceAndNoneTwice(t *testing.T) {
-	var p passwords
-	var running, hashed atomic.Int64
-	var all sync.WaitGroup
-	for i := range 600 {
-		all.Go(func() {
-			assert.NoError(t, p.check(t.Context(), strconv.Itoa(i%20), "right", []byte("hash"), func() error {
-				assert.LessOrEqual(t, running.Add(1), int64(cap(hashing)))
-				defer running.Add(-1)
-				hashed.Add(1)
-				time.Sleep(time.Millisecond)
-				return nil
-			}))
-		})
-	}
-	all.Wait()
-	require.LessOrEqual(t, hashed.Load(), int64(20*cap(hashing)))
-	wrong := errors.New("wrong")
-	for range 2 {
-		require.ErrorIs(t, p.check(t.Context(), "0", "other", []byte("hash"), func() error { return wrong }), wrong)
-		require.ErrorIs(t, p.check(t.Context(), "0", "right", []byte("changed"), func() error { return wrong }), wrong)
-	}
-}
+	"requorum/internal/node/threads"
+)
 
 // A login that needs no entry of its own can't meet etcd's errors for a change of leader.
 func TestLoginsShareTheirRounds(t *testing.T) {
@@ -133,5 +108,5 @@ func TestACallThatWaitsForItsHashEndsWithItsLogin(t *testing.T) {
 	})
 	before := users()
 	sent.Wait()
-	require.LessOrEqual(t, users(), before+maxProcs/2, "only those on their way to the log may follow")
+	require.LessOrEqual(t, users(), before+threads.MemberCores/2, "only those on their way to the log may follow")
 }

@@ -8,14 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
-	"go.etcd.io/etcd/server/v3/lease/leasehttp"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/core/fleet"
@@ -35,39 +33,6 @@ const (
 	// heartbeats. etcd means it as the reader's time-out too, but its dialler ignores that.
 	streamSilence = 30 * time.Second
 )
-
-// peerRef names the member that a call between members is for.
-type peerRef struct {
-	UID    fleet.ClusterUID `json:"uid"`
-	Member fleet.MemberID   `json:"member"`
-	// Carried is the caller's generation, if that is not the one of the member's ID.
-	Carried fleet.Generation `json:"carried,omitempty"`
-}
-
-// peerOf names a member in the caller's own generation.
-func peerOf(caller fleet.Identity, member fleet.MemberID) peerRef {
-	return peerRef{caller.UID, member, fleet.Identity{Member: member}.In(caller.Generation(), 0).Carried}
-}
-
-func (m *member) expectPeer(ref peerRef) error {
-	if self := m.node.identity(); ref != peerOf(self, self.Member) {
-		return fleet.Refuse(fleet.Mismatch, "this is member %s in generation %d, not %+v", self.Member, self.Generation(), ref)
-	}
-	return nil
-}
-
-func peerAddress(p fleet.Peer) string { return strings.TrimPrefix(p.URLs[0], "https://") }
-
-// toPeers makes a call to every other member at once, and waits for them all.
-func (m *member) toPeers(call func(address string, ref peerRef)) {
-	var all sync.WaitGroup
-	for _, peer := range m.node.membership() {
-		if peer.ID != m.node.id() {
-			all.Go(func() { call(peerAddress(peer), peerOf(m.node.identity(), peer.ID)) })
-		}
-	}
-	all.Wait()
-}
 
 // admit returns a TLS configuration that completes a handshake only with this cluster's members, or
 // only with its tenant.
@@ -101,26 +66,18 @@ func (m *member) servePeers(ctx context.Context, l net.Listener) error {
 	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.streamGet)
 	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.snapshotPost)
 	mux.HandleFunc(rafthttp.ProbingPrefix, m.probeGet)
-	mux.HandleFunc(leasehttp.LeasePrefix, m.forwardedRenewal)
-	mux.HandleFunc(leasehttp.LeaseInternalPrefix, m.forwardedTimeLeft(etcds))
+	m.leases.Handle(mux, etcds)
 	awaitEntry.Handle(mux, m.holdEntry)
 	sendCopy.Handle(mux, m.sendCopy)
 	takeCopy.HandleUpload(mux, m.takeCopy)
 	seeOff.Handle(mux, m.seeClientsOff)
-	noteLogins.Handle(mux, m.noteLogins)
-	askLogin.Handle(mux, m.answerLogin)
-	askLogins.Handle(mux, m.answerLogins)
-	giveLogins.Handle(mux, m.takeLogins)
-	swapMatches.Handle(mux, m.swapMatches)
+	m.logins.Handle(mux)
 	askOutOfDisk.Handle(mux, m.answerOutOfDisk)
-	askOpen.Handle(mux, m.answerOpen)
-	askReplaces.Handle(mux, m.answerReplaces)
 	ping.Handle(mux, m.answerPing)
 	challenge.Handle(mux, m.answerChallenge)
 	askSwept.Handle(mux, m.giveSwept)
 	askMark.Handle(mux, m.giveMark)
 	defragmentPeer.Handle(mux, m.defragmentForPeer)
-	go m.learnWhoReplaces(ctx)
 	server := &http.Server{
 		Handler: m.unlessFrozen(mux), ConnState: m.peerConns.track, ReadHeaderTimeout: headerTimeout,
 		// Members of other clusters dial an address that was once their peer's ten times a second.

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/member/leases"
 )
 
 // A poll's messages travel with Raft's, and never reach it. They borrow two types that Raft drops when they come from
@@ -30,7 +31,7 @@ type polls struct {
 	// mirrors are those that the volume notes.
 	mirrors func() fleet.MirrorNotes
 	touches *touches
-	lessor  *tenantLessor
+	leases  *leases.Leases
 	// lull is set while endLull waits.
 	lull atomic.Bool
 
@@ -38,8 +39,6 @@ type polls struct {
 	// Calls wait for the awaited polls. None waits for last, which decides how the next round is made.
 	awaited map[uint64]poll
 	last    poll
-	// renewals wait for the next round.
-	renewals polledRenewals
 }
 
 type poll struct {
@@ -48,13 +47,13 @@ type poll struct {
 	id       uint64
 	began    time.Time
 	over     chan struct{}
-	renewals polledRenewals
+	renewals leases.Polled
 }
 
 // answerPolls must be called before the server starts.
 func (m *member) answerPolls() {
 	p := &m.node.port.polls
-	p.node, p.touches, p.lessor, p.awaited = m.node, newTouches(m.lock.Touch), m.lessor, map[uint64]poll{}
+	p.node, p.touches, p.leases, p.awaited = m.node, newTouches(m.lock.Touch), m.leases, map[uint64]poll{}
 	p.mirrors = func() fleet.MirrorNotes { return m.manifest.Load().Mirrors }
 }
 
@@ -123,7 +122,7 @@ func (p *polls) begin() (_ poll, wait bool) {
 	self, term, voters := p.node.id(), p.node.Term(), p.node.membership().Voters()
 	asked := poll{Poll: gate.NewPoll(fleet.Term(term), voters), id: rand.Uint64(), began: time.Now(), over: make(chan struct{})}
 	p.mu.Lock()
-	asked.renewals, p.renewals = p.renewals.wanted(), nil
+	asked.renewals = p.leases.TakePolled()
 	due, wait := p.last.Next(asked.began.Sub(p.last.began))
 	if wait {
 		p.awaited[asked.id] = asked
@@ -134,16 +133,16 @@ func (p *polls) begin() (_ poll, wait bool) {
 	if !due {
 		return asked, false
 	}
-	leases := asked.renewals.question()
+	renewals := asked.renewals.Question()
 	var questions []*raftpb.Message
 	for _, voter := range voters {
 		if voter != self {
-			questions = append(questions, &raftpb.Message{Type: pollQuestion.Enum(), From: new(uint64(self)), To: new(uint64(voter)), Term: &term, Index: &asked.id, Context: leases})
+			questions = append(questions, &raftpb.Message{Type: pollQuestion.Enum(), From: new(uint64(self)), To: new(uint64(voter)), Term: &term, Index: &asked.id, Context: renewals})
 		}
 	}
 	p.send(questions)
 	if len(questions) < len(voters) {
-		p.answer(leases, func(a gate.Answer, renewed []byte) { p.count(asked.id, self, a, renewed) })
+		p.answer(renewals, func(a gate.Answer, renewed []byte) { p.count(asked.id, self, a, renewed) })
 	}
 	return asked, wait
 }
@@ -169,7 +168,7 @@ func (p *polls) hear(m *raftpb.Message) bool {
 }
 
 // answer asks Raft itself, whose term a freeze has stepped before the member testifies.
-func (p *polls) answer(leases []byte, reply func(_ gate.Answer, renewed []byte)) {
+func (p *polls) answer(renewals []byte, reply func(_ gate.Answer, renewed []byte)) {
 	mayHold := gate.MayHold(p.mirrors()) // before the term, since a member that rejoins forgets its sealed mirrors
 	offered := *p.node.offers.highest.Load()
 	status := raftStatus()
@@ -177,10 +176,10 @@ func (p *polls) answer(leases []byte, reply func(_ gate.Answer, renewed []byte))
 	if status.RaftState == raft.StateLeader {
 		a.Commit = gate.Promised(a.Term, fleet.Index(status.GetCommit()), offered)
 	} else {
-		leases = nil
+		renewals = nil
 	}
 	go func() {
-		renewed := p.lessor.renewPolled(leases)
+		renewed := p.leases.Lessor().RenewPolled(renewals)
 		a.Holds = mayHold && p.touches.sync()
 		reply(a, renewed)
 	}()
@@ -198,7 +197,7 @@ func (p *polls) count(id uint64, from fleet.MemberID, a gate.Answer, renewed []b
 		return
 	}
 	asked.Hear(from, a, time.Since(asked.began))
-	asked.renewals.hear(renewed, a.Term)
+	asked.renewals.Hear(renewed, a.Term)
 	if asked.Over() {
 		close(asked.over)
 	}

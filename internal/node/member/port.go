@@ -14,6 +14,8 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/member/leases"
+	"requorum/internal/node/member/logins"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/wire/rpc"
 )
@@ -39,8 +41,8 @@ type raftPort struct {
 	leaderOnly func(*pb.InternalRaftRequest) fleet.Term
 	// republish is the node's.
 	republish func(context.Context, []byte) ([]byte, error)
-	leases    leaseOrder
-	logins    loginOrder
+	leases    leases.Order
+	logins    logins.Order
 	// ordered has, for the message of each snapshot that is made for a joiner, the function that takes it.
 	ordered sync.Map
 	// yielding stops Raft's timer.
@@ -63,7 +65,7 @@ type raftPort struct {
 
 // start starts etcd, with the port in its place.
 func (n *node) start(mirrors *mirrored.Set) {
-	leases := *etcdhooks.Lessor(n.EtcdServer)
+	lessor := *etcdhooks.Lessor(n.EtcdServer)
 	n.kept.Store(n.Cfg.SnapshotCatchUpEntries)
 	etcdhooks.VetEntries(n.EtcdServer, func(r *pb.InternalRaftRequest) error {
 		n.noteAttempt(r)
@@ -73,24 +75,23 @@ func (n *node) start(mirrors *mirrored.Set) {
 		if n.markDue.Swap(false) {
 			n.ForceSnapshot() // which only the applier may call
 		}
-		if err := leases.(*tenantLessor).vetFed(r); err != nil {
+		if err := n.copy.Vet(r); err != nil {
 			return err
 		}
 		etcddb.NoteAuthSince(n.sums.Backend(), n.AuthStore(), r)
-		if err := vetEntry(r, n.KV(), leases); err != nil {
+		if err := vetEntry(r, n.KV(), lessor); err != nil {
 			return err
 		}
 		n.sums.Backend().WithEntry(etcddb.Replacement(r))
 		return nil
 	}, func(r *pb.InternalRaftRequest) {
 		n.sums.Backend().EndEntry()
-		if err := n.orphans.Adopt(r, n.KV(), leases); err != nil {
+		if err := n.orphans.Adopt(r, n.KV(), lessor); err != nil {
 			n.sums.Fail(err)
 		}
 		n.alarmAges.applied(r.Alarm)
-		n.bound.applied(r, n.sums.Backend(), leases)
+		n.bound.Applied(r, n.sums.Backend(), lessor)
 	})
-	n.followLeader()
 	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft, rpc.DialForSnapshot)
 	n.linkPeers()
 	n.driveTicks()
@@ -102,20 +103,11 @@ func (n *node) start(mirrors *mirrored.Set) {
 	}
 	n.port.open.Store(uint32(n.identity().Generation()))
 	n.port.unsaved.Node, n.port.unsaved.unapplied = stamping{*slot}, &n.port.unapplied
-	n.port.Node, n.port.leases.barrier, n.port.republish = &n.port.unsaved, n.Barrier, n.republish
+	n.port.Node, n.port.republish = &n.port.unsaved, n.republish
 	peers := *transport
 	n.port.polls.send = peers.Send
 	n.port.leaders.etcd, n.port.unapplied.etcd = n.EtcdServer, n.EtcdServer
 	n.port.forward = func(m *raftpb.Message) { peers.Send([]*raftpb.Message{stamped(m)}) }
-	n.port.logins.forward = func(m *raftpb.Message) bool {
-		self, leader := uint64(n.id()), n.Lead()
-		if leader == raft.None || leader == self {
-			return false
-		}
-		m.From, m.To = &self, &leader
-		n.port.forward(m)
-		return true
-	}
 	held := &acks{Transporter: *transport, mirrors: mirrors, generation: n.port.generation}
 	*slot, *transport = &n.port, portSender{held, &n.port, new(repeats)}
 	etcdhooks.Start(n.EtcdServer)
@@ -189,7 +181,7 @@ func (p *raftPort) step(ctx context.Context, m *raftpb.Message) error {
 			data = m.Entries[0].GetData()
 		}
 		return p.enter(&proposal{ctx: ctx}, func(ctx context.Context) error {
-			return p.inTurn(ctx, data, func(ctx context.Context) error { return p.logins.inTurn(ctx, m, p.Node.Step) })
+			return p.inTurn(ctx, data, func(ctx context.Context) error { return p.logins.InTurn(ctx, m, p.Node.Step) })
 		})
 	} else if p.frozen() {
 		return nil

@@ -12,6 +12,8 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/member/logins"
+	"requorum/internal/node/member/proposing"
 )
 
 // proposal is an entry on its way into the log. The port's lock guards it.
@@ -38,23 +40,13 @@ func (p *proposal) park(through fleet.Generation) {
 	}
 }
 
-// lastCheck is the key of a func() error that can stop a write, once etcd has made its entry.
-type lastCheck struct{}
-
-func checkLast(ctx context.Context) error {
-	if check, found := ctx.Value(lastCheck{}).(func() error); found {
-		return check()
-	}
-	return nil
-}
-
 func ofTenant(ctx context.Context) bool { return ctx.Value(livegate.TenantWrite{}) != nil }
 
 func (p *raftPort) Propose(ctx context.Context, data []byte) error {
-	if err := checkLast(ctx); err != nil {
+	if err := proposing.CheckLast(ctx); err != nil {
 		return err
 	}
-	if hasField(data, publicationField) {
+	if proposing.HasField(data, publicationField) {
 		var err error
 		if data, err = p.republish(ctx, data); err != nil {
 			return err
@@ -67,7 +59,7 @@ func (p *raftPort) propose(ctx context.Context, data []byte) error {
 	entry := &proposal{ctx: ctx, data: data}
 	hand := func(ctx context.Context) error { return p.toLeader(ctx, entry, data) }
 	if !ofTenant(ctx) {
-		if own := leaseRequest(data); own != nil && own.LeaseGrant == nil {
+		if own := proposing.LeaseRequest(data); own != nil && own.LeaseGrant == nil {
 			entry.data, hand = nil, func(ctx context.Context) error { return p.proposeAsLeader(ctx, own) }
 		}
 	}
@@ -79,13 +71,13 @@ func (p *raftPort) inTurn(ctx context.Context, data []byte, hand func(context.Co
 	if err := p.unapplied.awaitRoom(ctx); err != nil {
 		return err
 	}
-	return p.leases.inTurn(ctx, data, hand)
+	return p.leases.InTurn(ctx, data, hand)
 }
 
 // toLeader gives a proposal to the leader of one term (rule 20). Raft can't forward one that names a term, and
 // a leader that was deposed would pass on one that names none, however much later.
 func (p *raftPort) toLeader(ctx context.Context, entry *proposal, data []byte) error {
-	token, _ := ctx.Value(leaderJudges{}).(string)
+	token := logins.TokenForLeader(ctx)
 	for {
 		to, err := p.leaders.await(ctx, p.Node)
 		if err != nil {
@@ -96,11 +88,11 @@ func (p *raftPort) toLeader(ctx context.Context, entry *proposal, data []byte) e
 		if token == "" || to.leader == to.self || p.leaders.keepsTerm(to) {
 			sent, m.Term = gate.SentIn(to.term), new(uint64(to.term))
 		}
-		attachToken(m, token)
+		logins.AttachToken(m, token)
 		switch {
 		case !p.noteSent(entry, sent):
 		case to.leader == to.self:
-			return p.logins.inTurn(ctx, m, p.Node.Step)
+			return p.logins.InTurn(ctx, m, p.Node.Step)
 		default:
 			p.forward(m)
 			return nil

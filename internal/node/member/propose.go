@@ -14,6 +14,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -31,7 +32,7 @@ const (
 var awaitEntry = rpc.New[entryRequest, rpc.None]("peer/await-entry", pki.Member)
 
 type entryRequest struct {
-	peerRef
+	peering.Ref
 	Index fleet.Index `json:"index"`
 }
 
@@ -215,7 +216,7 @@ func (m *member) catchUp(ctx context.Context, members fleet.Membership, id fleet
 			m.nudge(ctx, id)
 		}
 	}()
-	if _, err := awaitEntry.Call(ctx, m.peers, peerAddress(learner), entryRequest{peerOf(m.node.identity(), id), commit}); err != nil {
+	if _, err := awaitEntry.Call(ctx, m.others.Client, peering.Address(learner), entryRequest{peering.RefOf(m.node.identity(), id), commit}); err != nil {
 		return fleet.Refuse(fleet.Behind, "learner %s has not applied entry %d: %v", id, commit, err)
 	}
 	return nil
@@ -229,7 +230,7 @@ func (m *member) nudge(ctx context.Context, learner fleet.MemberID) {
 }
 
 func (m *member) holdEntry(ctx context.Context, req entryRequest) (none rpc.None, err error) {
-	if err := m.expectPeer(req.peerRef); err != nil {
+	if err := m.others.Expect(req.Ref); err != nil {
 		return none, err
 	}
 	select {

@@ -28,7 +28,7 @@ func (m *member) readiness(ctx context.Context, req api.ReadyRequest) (api.Readi
 		return api.IsFrozen, nil
 	case errors.Is(shut, gate.ErrNotVoter), errors.Is(shut, gate.ErrBarred), errors.Is(shut, gate.ErrNoLease):
 		return api.IsSick, nil
-	case shut != nil, m.clients.Load() == nil, m.awaitsOldCluster():
+	case shut != nil, m.clients.Load() == nil, m.node.copy.AwaitsOldCluster():
 		return api.IsWaiting, nil
 	}
 	if self, _ := m.word(m.otherVoters()); self.Quiet >= waitingAfter || m.lostMajority() {

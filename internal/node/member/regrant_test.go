@@ -2,128 +2,73 @@ package member
 
 import (
 	"context"
-	"path/filepath"
+	"errors"
+	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/lease"
-	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/member/proposing"
 )
 
-// laggingLog is a leader's log, which is applied only when it is told to be.
-type laggingLog struct {
+// notingLog notes the kinds of the entries that Raft is given.
+type notingLog struct {
 	raft.Node
-	t       *testing.T
-	port    raftPort
-	lessor  *tenantLessor
-	pending [][]byte
-	// noted is the sum of the checkpoints that met a lease.
-	noted int64
+	seen []string
 }
 
-// noKeys stands in for the store, in which a revocation deletes keys.
-type noKeys struct{ backend.BatchTx }
-
-func lockedBatch(be backend.Backend) noKeys {
-	be.BatchTx().Lock()
-	return noKeys{be.BatchTx()}
-}
-
-func (noKeys) DeleteRange(_, _ []byte) (int64, int64) { return 0, 0 }
-func (n noKeys) End()                                 { n.Unlock() }
-
-func newLaggingLog(t *testing.T) *laggingLog {
-	be := backend.NewDefaultBackend(zap.NewNop(), filepath.Join(t.TempDir(), "db"))
-	etcds := lease.NewLessor(zap.NewNop(), be, membership.NewCluster(nil), lease.LessorConfig{})
-	t.Cleanup(func() { etcds.Stop(); _ = be.Close() })
-	etcds.SetRangeDeleter(func() lease.TxnDelete { return lockedBatch(be) })
-	etcds.Promote(0)
-	l := &laggingLog{t: t, lessor: &tenantLessor{Lessor: etcds, term: 1, doomed: map[*lease.Lease]bool{}}}
-	l.port.leaderOnly, l.port.leases.barrier = l.lessor.termFor, l.apply
-	leadAlone(&l.port, l)
-	return l
-}
-
-func (l *laggingLog) Propose(_ context.Context, data []byte) error {
-	l.pending = append(l.pending, data)
-	return nil
-}
-
-func (l *laggingLog) Step(ctx context.Context, m *raftpb.Message) error {
-	return l.Propose(ctx, m.Entries[0].Data)
-}
-
-func (l *laggingLog) apply(context.Context) error {
-	for _, data := range l.pending {
-		r := new(pb.InternalRaftRequest)
-		require.NoError(l.t, proto.Unmarshal(data, r))
-		if r.LeaseGrant != nil {
-			_, _ = l.lessor.Grant(lease.LeaseID(r.LeaseGrant.ID), r.LeaseGrant.TTL)
-		} else if r.LeaseRevoke != nil {
-			_ = l.lessor.Revoke(lease.LeaseID(r.LeaseRevoke.ID))
-		}
-		for _, c := range r.LeaseCheckpoint.GetCheckpoints() {
-			if l.lessor.Lookup(lease.LeaseID(c.ID)) != nil {
-				l.noted += c.Remaining_TTL
-			}
-		}
+func (l *notingLog) Step(_ context.Context, m *raftpb.Message) error {
+	switch r := proposing.LeaseRequest(m.Entries[0].Data); {
+	case r.LeaseGrant != nil:
+		l.seen = append(l.seen, "grant")
+	case r.LeaseRevoke != nil:
+		l.seen = append(l.seen, "revoke")
+	default:
+		l.seen = append(l.seen, fmt.Sprint("checkpoint ", r.LeaseCheckpoint.Checkpoints[0].Remaining_TTL))
 	}
-	l.pending = nil
 	return nil
 }
 
-func (l *laggingLog) encode(r *pb.InternalRaftRequest) []byte {
-	r.Header = &pb.RequestHeader{ID: 1}
-	data, err := proto.Marshal(r)
-	require.NoError(l.t, err)
-	return data
-}
-
-func TestAnOldLeasesEndOrCheckpointMeetsNoNewLeaseWithItsID(t *testing.T) {
+// The package leases tests the order itself. This tests that no way into the log goes round it.
+func TestEveryWayIntoTheLogKeepsTheOrderOfLeases(t *testing.T) {
 	t.Parallel()
-	const id = 7
-	revoke := func(id int64) *pb.InternalRaftRequest {
-		return &pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: id}}
+	encode := func(r *pb.InternalRaftRequest) []byte {
+		r.Header = &pb.RequestHeader{ID: 1}
+		data, err := proto.Marshal(r)
+		require.NoError(t, err)
+		return data
 	}
-	direct := func(l *laggingLog, r *pb.InternalRaftRequest) {
-		require.NoError(l.t, l.port.Propose(context.WithValue(l.t.Context(), livegate.TenantWrite{}, true), l.encode(r)))
+	revoke, grant := encode(&pb.InternalRaftRequest{LeaseRevoke: &pb.LeaseRevokeRequest{ID: 7}}), encode(&pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: 7}})
+	checkpoint := encode(&pb.InternalRaftRequest{LeaseCheckpoint: &pb.LeaseCheckpointRequest{Checkpoints: []*pb.LeaseCheckpoint{{ID: 7, Remaining_TTL: 3}}}})
+	direct := func(p *raftPort, entry []byte) error {
+		return p.Propose(context.WithValue(t.Context(), livegate.TenantWrite{}, true), entry)
 	}
-	forwarded := func(l *laggingLog, r *pb.InternalRaftRequest) {
-		require.NoError(l.t, l.port.step(l.t.Context(), &raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: []*raftpb.Entry{{Data: l.encode(r)}}}))
+	forwarded := func(p *raftPort, entry []byte) error {
+		return p.step(t.Context(), &raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: []*raftpb.Entry{{Data: entry}}})
 	}
-	own := func(l *laggingLog, r *pb.InternalRaftRequest) { _ = l.port.Propose(l.t.Context(), l.encode(r)) } // it may be dropped
-	amongMany := func(l *laggingLog, r *pb.InternalRaftRequest) {
-		for other := range int64(maxRevoked) {
-			direct(l, revoke(id+1+other))
+	own := func(p *raftPort, entry []byte) error { return p.Propose(t.Context(), entry) }
+	for name, by := range map[string][2]func(*raftPort, []byte) error{"direct": {direct, direct}, "forwarded": {forwarded, forwarded}, "own": {own, forwarded}} {
+		log, port, term := new(notingLog), new(raftPort), steadyTerm
+		leadAlone(port, log)
+		port.leases.Barrier = func(context.Context) error {
+			log.seen = append(log.seen, "barrier")
+			return nil
 		}
-		direct(l, r)
-	}
-	for name, by := range map[string]struct {
-		revoke, grant func(*laggingLog, *pb.InternalRaftRequest)
-	}{"direct": {direct, direct}, "forwarded": {forwarded, forwarded}, "twice": {own, forwarded}, "among many": {amongMany, direct}} {
-		t.Run(name, func(t *testing.T) {
-			l := newLaggingLog(t)
-			old, err := l.lessor.Grant(id, 60)
-			require.NoError(t, err)
-			l.lessor.served, l.lessor.noting = time.Now().Add(time.Minute), map[lease.LeaseID]*lease.Lease{id: old}
-			by.revoke(l, revoke(id))
-			by.grant(l, &pb.InternalRaftRequest{LeaseGrant: &pb.LeaseGrantRequest{ID: id, TTL: 600}})
-			for range 2 { // before the grant is applied, and after
-				own(l, &pb.InternalRaftRequest{LeaseCheckpoint: &pb.LeaseCheckpointRequest{Checkpoints: []*pb.LeaseCheckpoint{{ID: id, Remaining_TTL: 3}}}})
-				own(l, revoke(id))
-				require.NoError(t, l.apply(t.Context()))
-				require.Zero(t, l.noted, "the new lease has the old one's time")
-				require.NotNil(t, l.lessor.Lookup(id), "the new lease was revoked")
+		port.leaderOnly = func(r *pb.InternalRaftRequest) fleet.Term {
+			for _, c := range r.LeaseCheckpoint.GetCheckpoints() {
+				c.Remaining_TTL = 0
 			}
-		})
+			return term
+		}
+		require.NoError(t, errors.Join(by[0](port, revoke), by[1](port, grant), own(port, checkpoint)))
+		term = 0
+		require.ErrorIs(t, own(port, revoke), raft.ErrProposalDropped, name)
+		require.Equal(t, []string{"revoke", "barrier", "grant", "checkpoint 0"}, log.seen, name)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/volume"
 	"requorum/internal/node/walfile"
@@ -138,13 +139,13 @@ func (n *node) publish(id fleet.MemberID) {
 	entry, _ := proto.Marshal(&pb.InternalRaftRequest{Header: &pb.RequestHeader{}, ClusterMemberAttrSet: request}) // it has no field that can fail
 	var proposed time.Time
 	for n.id() == id {
-		ctx, cancel := context.WithTimeout(context.Background(), tellWait)
+		ctx, cancel := context.WithTimeout(context.Background(), peering.TellWait)
 		next := fleet.Index(n.AppliedIndex() + 1)
 		self := n.Cluster().Member(types.ID(id))
 		if self != nil && self.Name != "" {
 			cancel()
 			return
-		} else if self != nil && time.Since(proposed) >= tellWait {
+		} else if self != nil && time.Since(proposed) >= peering.TellWait {
 			proposed = time.Now()
 			_ = n.port.Propose(ctx, entry) // or it is proposed again
 		}

@@ -18,8 +18,8 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
-	"requorum/internal/wire/api"
 )
 
 // delayedConn holds up what is written to it.
@@ -56,7 +56,7 @@ func behindSlowLink(leader, follower *process, delay time.Duration) (connections
 	leader.change(fleet.UpdateURL, relay)
 	follower.await(func(s message.MemberState) bool {
 		peer, _ := s.Membership.Find(leader.Identity.Member)
-		return peerAddress(peer) == relay.Address.Peer
+		return peering.Address(peer) == relay.Address.Peer
 	})
 	return connections
 }
@@ -116,25 +116,4 @@ func TestAFollowerKeepsUpWithThousandsOfRenewalsOnOneStream(t *testing.T) {
 	}
 	require.NoError(t, err)
 	require.Less(t, connections.Load(), int64(leases/4))
-}
-
-// deposedOnce answers its first renewal as etcd does at a leader that has just been deposed.
-type deposedOnce struct {
-	pb.LeaseServer
-	knows bool
-}
-
-func (d *deposedOnce) LeaseKeepAlive(s pb.Lease_LeaseKeepAliveServer) error {
-	if d.knows {
-		return s.Send(&pb.LeaseKeepAliveResponse{TTL: 60})
-	}
-	d.knows = true
-	return errDeposed
-}
-
-func TestARenewalThatAnElectionOvertakesIsMadeAgain(t *testing.T) {
-	r := oneRenewal{ctx: t.Context()}
-	r.renewBy(new(deposedOnce), api.Now)
-	require.NoError(t, r.err)
-	require.EqualValues(t, 60, r.reply.TTL)
 }

@@ -48,7 +48,7 @@ func newReplies() *replies {
 	return &replies{small: limits.NewBudget(replyBudget), large: limits.NewBudget(replyBudget)}
 }
 
-// boundReplies must be the outermost interceptor, since only replyCodec can send what it returns.
+// boundReplies must stand before every step that reads a reply, since only replyCodec can send what it returns.
 func (m *member) boundReplies(clients *clientListener, next grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, req any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (reply any, err error) {
 		var share *limits.Share

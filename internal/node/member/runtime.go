@@ -1,8 +1,8 @@
 package member
 
-import "requorum/internal/node/threads"
-
-const maxProcs = 16
+import (
+	"requorum/internal/node/threads"
+)
 
 // cores grow early, since 64 writers got a seventh fewer puts when they grew at half.
-var cores = threads.Cores{Most: maxProcs, Busy: 0.2}
+var cores = threads.Cores{Most: threads.MemberCores, Busy: 0.2}

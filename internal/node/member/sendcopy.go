@@ -13,6 +13,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/threads"
 	"requorum/internal/node/turns"
 	"requorum/internal/wire/pki"
@@ -38,7 +39,7 @@ var (
 )
 
 type copyRequest struct {
-	peerRef
+	peering.Ref
 	To      fleet.MemberID `json:"to"`
 	Address string         `json:"address"`
 	Urgent  bool           `json:"urgent,omitempty"`
@@ -54,7 +55,7 @@ type outgoing struct {
 var errSourcesBusy = fleet.Refuse(fleet.Busy, "the machine of each source is sending another copy")
 
 func (m *member) sendCopy(ctx context.Context, req copyRequest) (busyWith *fleet.Peer, err error) {
-	if err := m.expectPeer(req.peerRef); err != nil {
+	if err := m.others.Expect(req.Ref); err != nil {
 		return nil, err
 	}
 	begin := func() (outgoing, error) { return m.node.committedSnapshot(ctx, req.To) }
@@ -93,7 +94,7 @@ func (m *member) upload(ctx context.Context, req copyRequest, made outgoing, tur
 		rest(turn.GivesWay)
 		stuck.Reset(copySilence)
 	}, func(w io.Writer) error {
-		err := writeCopy(w, peerOf(m.node.identity(), req.To), made)
+		err := writeCopy(w, peering.RefOf(m.node.identity(), req.To), made)
 		made.end(err)
 		stuck.Reset(copySilence + 2*conveyorParts*longestRest) // for what is still on its way
 		return err

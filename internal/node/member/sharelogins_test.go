@@ -13,6 +13,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
+
+	"requorum/internal/node/member/logins"
+	"requorum/internal/node/member/peering"
 )
 
 // userTicks is the CPU that the member's own code has used, in the kernel's ticks.
@@ -39,9 +42,9 @@ func TestAPasswordIsHashedOnceInItsCluster(t *testing.T) {
 		return p.userTicks() - before
 	}
 	awaitKnown := func(p *process) {
-		ask := matchesRequest{peerRef: peerOf(first.Identity, p.Identity.Member), WantAll: true}
+		ask := logins.MatchesRequest{Ref: peering.RefOf(first.Identity, p.Identity.Member), WantAll: true}
 		require.Eventually(t, func() bool {
-			known, _ := swapMatches.Call(c.context(), first.peerClient(), p.Address.Peer, ask)
+			known, _ := logins.SwapMatches.Call(c.context(), first.peerClient(), p.Address.Peer, ask)
 			return len(known) == 1
 		}, soon/2, 20*time.Millisecond)
 	}

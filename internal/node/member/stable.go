@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/member/leases"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -30,7 +32,7 @@ const (
 	rollCallWait = 500 * time.Millisecond
 )
 
-var defragmentPeer = rpc.New[peerRef, rpc.None]("peer/defragment", pki.Member)
+var defragmentPeer = rpc.New[peering.Ref, rpc.None]("peer/defragment", pki.Member)
 
 // rollCall returns the members whose gates are open. It is called from behind this member's own.
 func (m *member) rollCall(ctx context.Context) map[fleet.MemberID]bool {
@@ -38,8 +40,8 @@ func (m *member) rollCall(ctx context.Context) map[fleet.MemberID]bool {
 	defer cancel()
 	var mu sync.Mutex
 	open := map[fleet.MemberID]bool{m.node.id(): true}
-	m.toPeers(func(address string, ref peerRef) {
-		answer, _ := askOpen.Call(ctx, m.peers, address, ref) // one that is silent is not open
+	m.others.Each(func(address string, ref peering.Ref) {
+		answer, _ := leases.AskOpen.Call(ctx, m.others.Client, address, ref) // one that is silent is not open
 		mu.Lock()
 		defer mu.Unlock()
 		open[ref.Member] = answer
@@ -83,7 +85,7 @@ func (m *member) defragmentAll(handler grpc.UnaryHandler) grpc.UnaryHandler {
 			peer, listed := members.Find(id)
 			if !listed || !open[id] {
 				missed = append(missed, fmt.Sprintf("member %s does not answer", id))
-			} else if _, err := defragmentPeer.Call(ctx, m.peers, peerAddress(peer), peerOf(m.node.identity(), id)); err != nil {
+			} else if _, err := defragmentPeer.Call(ctx, m.others.Client, peering.Address(peer), peering.RefOf(m.node.identity(), id)); err != nil {
 				missed = append(missed, fmt.Sprintf("member %s: %v", id, err))
 			}
 		}
@@ -95,8 +97,8 @@ func (m *member) defragmentAll(handler grpc.UnaryHandler) grpc.UnaryHandler {
 }
 
 // defragmentForPeer skips a repeat that would gain nothing: `etcdctl defrag --cluster` asks once for each member.
-func (m *member) defragmentForPeer(ctx context.Context, ref peerRef) (none rpc.None, _ error) {
-	if err := m.expectPeer(ref); err != nil {
+func (m *member) defragmentForPeer(ctx context.Context, ref peering.Ref) (none rpc.None, _ error) {
+	if err := m.others.Expect(ref); err != nil {
 		return none, err
 	}
 	return none, m.withTurnAndRoom(ctx, func() error {

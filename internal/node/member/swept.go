@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/threads"
 	"requorum/internal/wire/pki"
@@ -18,14 +19,14 @@ import (
 // before it answers, so it is compared by the rows that the compaction will leave. No client can read the others.
 
 type sweptRequest struct {
-	peerRef
+	peering.Ref
 	Through fleet.Revision `json:"through"`
 }
 
 var askSwept = rpc.New[sweptRequest, *sums.KeySum]("peer/swept", pki.Member)
 
 func (m *member) giveSwept(_ context.Context, req sweptRequest) (*sums.KeySum, error) {
-	if err := m.expectPeer(req.peerRef); err != nil {
+	if err := m.others.Expect(req.Ref); err != nil {
 		return nil, err
 	}
 	return m.keysOnceSwept(req.Through), nil
@@ -46,7 +47,7 @@ func (m *member) alikeOnceSwept(ctx context.Context, other fleet.MemberID, throu
 	go func() { ours <- m.keysOnceSwept(through) }()
 	ctx, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
-	theirs, err := askSwept.Call(ctx, m.peers, peerAddress(peer), sweptRequest{peerOf(m.node.identity(), peer.ID), through})
+	theirs, err := askSwept.Call(ctx, m.others.Client, peering.Address(peer), sweptRequest{peering.RefOf(m.node.identity(), peer.ID), through})
 	own := <-ours
 	return err == nil && own.Comparable(theirs) && !own.Differs(theirs)
 }

@@ -26,6 +26,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 )
@@ -61,19 +62,6 @@ func TestALoginOutlivesRestartsAndEndsWithItsPassword(t *testing.T) {
 	}
 	require.NoError(t, errOf(pb.NewAuthClient(conn).UserChangePassword(with(login.Token), &pb.AuthUserChangePasswordRequest{Name: "root", Password: "new"})))
 	require.ErrorIs(t, read(login.Token), rpctypes.ErrGRPCInvalidAuthToken)
-}
-
-func TestATokenThatNobodyUsesEnds(t *testing.T) {
-	began := time.Now()
-	l, after := logins{began: began}, func(idles float64) time.Time { return began.Add(time.Duration(idles * float64(tokenIdle))) }
-	require.True(t, l.note("busy", true, after(0.5)) && l.note("idle", true, after(0.5)) && l.note("busy", true, after(1.4)), "the others are told")
-	require.False(t, l.note("busy", true, after(1.5)) || l.note("elsewhere", false, after(1.5)))
-	require.True(t, l.state("busy", after(2)).Live && l.state("elsewhere", after(2)).Live)
-	for _, serial := range []string{"idle", "unknown"} {
-		require.False(t, mayBeLive([]loginState{l.state(serial, after(2)), {}}), serial)
-	}
-	require.False(t, mayBeLive([]loginState{l.state("elsewhere", after(2.6)), {}}), "the other is silent, and may know of no later use")
-	require.True(t, mayBeLive([]loginState{l.state("elsewhere", after(2.6)), {Live: true}}))
 }
 
 func TestAClientThatOffersBothProtocolsGetsEither(t *testing.T) {
@@ -160,7 +148,7 @@ func TestAMemberThatIsNotRemovedAfterAllServesAgain(t *testing.T) {
 	c := newCluster(t)
 	p := c.form(1)[0]
 	serve(time.Hour, p)
-	require.NoError(t, errOf(seeOff.Call(c.context(), p.peerClient(), p.Address.Peer, peerOf(p.Identity, p.Identity.Member))))
+	require.NoError(t, errOf(seeOff.Call(c.context(), p.peerClient(), p.Address.Peer, peering.RefOf(p.Identity, p.Identity.Member))))
 	c.put(p.client(), "k", "v")
 	require.NoError(t, p.web(http.MethodPost, "/v3/kv/put", `{"key":"aw=="}`))
 }

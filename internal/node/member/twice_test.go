@@ -29,6 +29,7 @@ import (
 	"requorum/internal/core/gate"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/known"
+	"requorum/internal/node/member/proposing"
 )
 
 func TestASecondProposalIsAnsweredOnlyIfTheFirstCanWriteNothingElse(t *testing.T) {
@@ -95,7 +96,7 @@ func TestALostProposalThatFailsItsLastCheckIsNotRefusedForCertain(t *testing.T) 
 			_, err := n.sureOfOutcome(func(ctx context.Context, _ any) (any, error) {
 				defer end() // no leader will vouch
 				failed := proposers.Register(0)
-				n.repeat(proposal{ctx: context.WithValue(ctx, lastCheck{}, func() error { return auth.ErrInvalidAuthToken }), handed: handed})
+				n.repeat(proposal{ctx: proposing.WithLastCheck(ctx, func() error { return auth.ErrInvalidAuthToken }), handed: handed})
 				require.Len(t, failed, 1)
 				return c.reply, c.err
 			})(call, either)

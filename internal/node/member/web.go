@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 
 	"requorum/internal/node/jsonapi"
+	"requorum/internal/node/member/logins"
 )
 
 // serveWeb answers the tenant's HTTP requests. Those under /v3/ become gRPC calls inside the
@@ -48,7 +49,7 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *jsonapi.Hand
 			return
 		}
 		call := *r
-		call.TLS = new(loginOf(*r.TLS).State)
+		call.TLS = new(logins.OfCertificate(*r.TLS).State)
 		s.inner.ServeHTTP(w, &call)
 	})
 	return s.web.Serve(l)

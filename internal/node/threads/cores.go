@@ -144,3 +144,6 @@ func Block(sync func() error) error {
 	defer func(began time.Time) { blocked.Add(int64(time.Since(began))) }(time.Now())
 	return sync()
 }
+
+// MemberCores is the most cores that one member uses.
+const MemberCores = 16

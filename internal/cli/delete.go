@@ -130,7 +130,7 @@ func deleteCommand(g *globals) *cobra.Command {
 func whyNoLastBackup(ctx context.Context, client *access.Client, c fleet.Cluster, declined bool) (string, error) {
 	if declined {
 		return "--no-backup was given", nil
-	} else if c.Unproved == nil || c.Deleting || c.Opened == 0 {
+	} else if c.Hold == nil || c.Deleting || c.Opened == 0 {
 		return c.WhyNoLastBackup(false), nil
 	}
 	look, err := client.Assess(ctx, c.Spec.Name)

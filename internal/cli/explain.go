@@ -147,7 +147,7 @@ func (g *globals) showConclusion(w io.Writer, a message.Assessment) {
 	if a.Record.Inherited && !a.Record.Deleting {
 		fmt.Fprintf(w, "Once that fleet is off for good:\n  %s\n", g.command("%s", a.Record.RestoreArguments()))
 	}
-	if a.Record.Unproved != nil && a.Summary.State == message.Degraded {
+	if a.Record.Hold != nil && a.Summary.State == message.Degraded {
 		fmt.Fprintln(w, "It still serves, but only while all of its voters are in touch to renew its permission to serve.")
 	}
 	if a.LeaseWait > 0 {

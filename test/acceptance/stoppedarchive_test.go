@@ -181,10 +181,10 @@ func TestAnUnprovedClustersLastWritesAreArchived(t *testing.T) {
 		u.mustRun(t, "ledger", "rebuild", "--accept-data-loss", "--reason", "its disks died")
 	})
 	u.eventually(func(t *assert.CollectT) {
-		require.NotNil(t, report[access.Explanation](t, u, "explain", "shop").Record.Unproved)
+		require.NotNil(t, report[access.Explanation](t, u, "explain", "shop").Record.Hold)
 	})
 	awaitRestored()
-	require.NotNil(t, report[access.Explanation](t, u, "explain", "shop").Record.Unproved)
+	require.NotNil(t, report[access.Explanation](t, u, "explain", "shop").Record.Hold)
 
 	u.eventually(func(t *assert.CollectT) {
 		require.False(t, report[access.Explanation](t, u, "explain", "shop").Record.MayBeDeletedBefore(), "the store has yet to be read")

@@ -30,7 +30,7 @@ func (h smallHosts) awaitStoredDeletion(shown bool) {
 
 func (h smallHosts) requireBlockedByADeletion() {
 	require.Len(h.t, report[[]message.Summary](h.t, h.user, "list"), 1, "it was forgotten")
-	require.NotNil(h.t, report[access.Explanation](h.t, h.user, "explain", "shop").Record.Unproved, "it serves, or is being destroyed")
+	require.NotNil(h.t, report[access.Explanation](h.t, h.user, "explain", "shop").Record.Hold, "it serves, or is being destroyed")
 	h.eventually(func(t *assert.CollectT) {
 		out, _ := h.try("explain", "shop")
 		require.Contains(t, out, "requorum delete shop --destroy-data")
@@ -64,7 +64,7 @@ func TestARebuildBlocksAClusterWhoseDeletionStillWaited(t *testing.T) {
 // awaitWaitForTheStore waits until a rebuilt ledger says that of shop.
 func (u user) awaitWaitForTheStore() {
 	u.eventually(func(t *assert.CollectT) {
-		doubt := report[access.Explanation](t, u, "explain", "shop").Record.Unproved
+		doubt := report[access.Explanation](t, u, "explain", "shop").Record.Hold
 		require.NotNil(t, doubt)
 		require.Equal(t, fleet.StoreAway, doubt.Cause)
 	})

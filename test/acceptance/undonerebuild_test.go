@@ -56,9 +56,9 @@ func TestARebuildOfTheLedgerKeepsAWriteThatOnlyMirrorsHave(t *testing.T) {
 	var record fleet.Cluster
 	u.eventually(func(c *assert.CollectT) {
 		record = report[access.Explanation](c, u, "explain", "shop").Record
-		require.True(c, record.Blocked != nil && record.Unproved != nil || record.Phase == fleet.Open && record.IsVerified())
+		require.True(c, record.Blocked != nil && record.Hold != nil || record.Phase == fleet.Open && record.IsVerified())
 	})
-	if record.Unproved == nil {
+	if record.Hold == nil {
 		got, _ := u.contents("shop")
 		require.Contains(t, got, "last")
 	}

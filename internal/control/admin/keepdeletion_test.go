@@ -40,7 +40,7 @@ func TestADeletionThatIsRepeatedAfterARebuildOwesItsLastWrites(t *testing.T) {
 		"behind":     {cause: fleet.Behind},
 	} {
 		c := admintest.Healthy(name, "z0r0m0", "z1r0m0", "z2r0m0")
-		c.Record.Unproved = &fleet.Block{Cause: test.cause}
+		c.Record.Hold = &fleet.Hold{Cause: test.cause}
 		bed.Add(c)
 		for range 2 {
 			give(t, bed, api.Delete, api.DeleteRequest{Cluster: name, UID: bed.Record(name).UID, NoLastWrites: test.declined})
@@ -85,10 +85,10 @@ func TestABlockedClusterIsNotDeletedAheadOfItsStore(t *testing.T) {
 func TestARepeatedDeletionOwesNothingThatTheFirstHasStored(t *testing.T) {
 	bed := admintest.Start(t)
 	c := admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
-	c.Record.Unproved = &fleet.Block{Cause: fleet.Condemned}
+	c.Record.Hold = &fleet.Hold{Cause: fleet.Condemned}
 	bed.Add(c)
 	settled := bed.Record("shop")
-	settled.Deleting, settled.Unproved = true, nil
+	settled.Deleting, settled.Hold = true, nil
 	require.NoError(t, bed.Backups.PutRecordCopy(t.Context(), fleet.RecordCopy{Fleet: bed.Authority.Fleet(), Version: 1, Record: settled}))
 	give(t, bed, api.Delete, api.DeleteRequest{Cluster: "shop", UID: settled.UID})
 	var result error

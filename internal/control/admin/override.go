@@ -62,7 +62,7 @@ const staleBackup = 2 * time.Hour
 // preferArchive refuses an override that would go back to an old snapshot, when the archive has hours more.
 // A cluster that a rebuild could not prove can't be restored in place, so the override is its only way.
 func (s *Server) preferArchive(ctx context.Context, look message.Assessment) error {
-	if look.Block == nil || look.Block.Backup == nil || look.Record.Override != nil || look.Record.Unproved != nil || time.Since(look.Block.Backup.At) < staleBackup {
+	if look.Block == nil || look.Block.Backup == nil || look.Record.Override != nil || look.Record.Hold != nil || time.Since(look.Block.Backup.At) < staleBackup {
 		return nil
 	}
 	base, name := *look.Block.Backup, look.Record.Spec.Name

@@ -34,7 +34,7 @@ func salvageable(c fleet.Cluster) []fleet.Mirror {
 	baseless := c.Blocked != nil && c.Blocked.Source == ""
 	return slices.DeleteFunc(slices.Clone(c.Mirrors), func(m fleet.Mirror) bool {
 		listed := c.CopyOf(m)
-		wanted := listed.Use == fleet.Kept || baseless && listed.Joins || c.Unproved != nil && listed.Use != fleet.Doomed
+		wanted := listed.Use == fleet.Kept || baseless && listed.Joins || c.Hold != nil && listed.Use != fleet.Doomed
 		return !wanted
 	})
 }

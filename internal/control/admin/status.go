@@ -119,7 +119,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 		state := states[c.Spec.Name]
 		if state == message.Blocked {
 			blocked = append(blocked, c)
-		} else if c.Unproved != nil && state == message.Degraded {
+		} else if c.Hold != nil && state == message.Degraded {
 			s.Unproved = append(s.Unproved, c.Spec.Name)
 		}
 		if c.Pause.Active(now) {

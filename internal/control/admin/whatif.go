@@ -90,7 +90,7 @@ func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, 
 		f.RoomNeeded += n.voters - n.running
 		switch majority := fleet.Majority(n.voters); {
 		// These answer nobody now, and no loss changes that.
-		case c.Dispute != "" || c.Blocked != nil && c.Unproved == nil:
+		case c.Dispute != "" || c.Blocked != nil && c.Hold == nil:
 			f.Blocked = append(f.Blocked, c.Spec.Name)
 		// With neither an operator nor the wardens, a lease takes every voter (rule 11). Only the ledger releases a mirror.
 		case n.running >= majority && (f.LedgerLost && f.WardensLost && n.running-n.stalled < n.voters || !decides && n.running-n.stalled < majority):

@@ -113,7 +113,7 @@ func (c *cache) record(name fleet.ClusterName) *Record {
 }
 
 func (c *cache) contradiction(id fleet.Identity) string {
-	if r := c.record(id.Volume.Cluster()); r != nil && r.Unproved == nil {
+	if r := c.record(id.Volume.Cluster()); r != nil && r.Hold == nil {
 		return r.Contradiction(fleet.Marks{Identity: id})
 	}
 	return ""
@@ -189,7 +189,7 @@ func (s *Store) holdIfContradicted(ctx context.Context, id fleet.Identity) error
 
 func (s *Store) hold(ctx context.Context, r Record, why string) error {
 	slog.Warn("a cluster is held until its volumes have been read", "cluster", r.Spec.Name, "why", why)
-	r.Hold(why)
+	r.Contradict(why)
 	_, err := s.swap(ctx, clusterKey(r.Spec.Name), r.Version, r.Cluster, new(pb.TxnRequest))
 	return err
 }

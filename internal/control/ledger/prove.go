@@ -235,7 +235,7 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 		if why := restate.ShowsOld(s.CopyOf(now), found); why != "" {
 			return survey, nil, s.distrust(generation, why)
 		}
-		if why := restate.ShowsNamesake(s.CopyOf(now), found); why != "" && exists && now.Unproved == nil {
+		if why := restate.ShowsNamesake(s.CopyOf(now), found); why != "" && exists && now.Hold == nil {
 			if err := s.hold(ctx, now, why); err != nil { // the clue stays, if the record has changed meanwhile
 				return survey, nil, err
 			}
@@ -260,7 +260,7 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 		if err != nil && fleet.ReasonOf(err) != fleet.Mismatch {
 			return survey, nil, err
 		}
-		if next.Unproved != nil && !next.Deleting {
+		if next.Hold != nil && !next.Deleting {
 			unproved = append(unproved, name)
 		}
 	}

@@ -15,7 +15,7 @@ func TestARecordThatTurnsOutToBeANamesakesLeavesNoCertificates(t *testing.T) {
 	t.Parallel()
 	s, backups := withBackups(t)
 	old := newRecord("a")
-	old.Generation, old.Opened, old.Unproved = 2, 2, &fleet.Block{Why: "its volumes are out of reach"}
+	old.Generation, old.Opened, old.Hold = 2, 2, &fleet.Hold{Why: "its volumes are out of reach"}
 	old, err := s.Put(t.Context(), old, &fleet.Certificate{Generation: 2})
 	require.NoError(t, err)
 	later := Record{fleet.NewCluster("later", old.Spec), 1 << 20}
@@ -46,15 +46,15 @@ func TestARunningClusterIsBlockedWhenALaterNamesakeShows(t *testing.T) {
 
 	now := lookTwice(t, s)
 	require.Equal(t, revived.UID, now.UID)
-	require.NotNil(t, now.Unproved)
-	require.Contains(t, now.Unproved.Why, "[later]")
+	require.NotNil(t, now.Hold)
+	require.Contains(t, now.Hold.Why, "[later]")
 }
 
 func TestARecordGoesWhenALaterNamesakeShowsToHaveBeenDeletedToo(t *testing.T) {
 	t.Parallel()
 	s, backups := withBackups(t)
 	old := newRecord("a")
-	old.Made, old.Generation, old.Opened, old.Unproved = 1, 1, 1, &fleet.Block{Plan: "u", Why: "the store can't be read"}
+	old.Made, old.Generation, old.Opened, old.Hold = 1, 1, 1, &fleet.Hold{Plan: "u", Why: "the store can't be read"}
 	_, err := s.Put(t.Context(), old, nil)
 	require.NoError(t, err)
 	later := Record{fleet.NewCluster("later", old.Spec), 1 << 20}

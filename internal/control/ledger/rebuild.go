@@ -353,7 +353,7 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 		if next.UID != old.UID {
 			out.WithoutSpec = append(out.WithoutSpec, name)
 		}
-		if next.Unproved != nil {
+		if next.Hold != nil {
 			out.Unproved = append(out.Unproved, name)
 		}
 		out.Clusters++

@@ -271,8 +271,8 @@ func TestOneAgentsWordStopsOnlyItsCluster(t *testing.T) {
 	require.Equal(t, fleet.Mismatch, fleet.ReasonOf(err), "no decision is taken on that record")
 	r, err = b.stores[2].Get(t.Context(), "shop")
 	require.NoError(t, err)
-	require.True(t, r.Held())
-	require.Nil(t, b.put(1, "other").Unproved)
+	require.True(t, r.Contradicted())
+	require.Nil(t, b.put(1, "other").Hold)
 }
 
 func TestWipedDisksNeverBeginASecondLedger(t *testing.T) {

@@ -105,7 +105,7 @@ func storeIsOwn(b *fleet.Block) bool {
 // mayBeOtherHistory is true for an unproved record whose entries the store must not be given. The next generation
 // need not go on from one that is only guessed to have opened.
 func mayBeOtherHistory(s fleet.State) bool {
-	return s.Unproved != nil && (!storeIsOwn(s.Unproved) || s.Unproved.Cause == fleet.Foreign || s.Guessed)
+	return s.Hold != nil && (!storeIsOwn(s.Hold.Block()) || s.Hold.Kind() == fleet.HeldContested || s.Guessed)
 }
 
 // wantedTail says why the store may lack a cluster's last entries.
@@ -116,10 +116,10 @@ func wantedTail(c fleet.Cluster, now time.Time) (of tailOf, wanted bool) {
 	case c.Deleting || c.Inherited || c.Opened == 0 || mayBeOtherHistory(c.State):
 		return of, false
 	case c.Blocked != nil:
-		of.plan, of.looks = c.Blocked.Plan, c.Unproved != nil || !hasTail(c.Blocked)
+		of.plan, of.looks = c.Blocked.Plan, c.Hold != nil || !hasTail(c.Blocked)
 	case c.Dispute != "":
 		of.plan, of.looks = c.Dispute, true
-	case overridden && c.Unproved == nil && now.Sub(opened.At) < undoFor:
+	case overridden && c.Hold == nil && now.Sub(opened.At) < undoFor:
 		of.override = opened.Generation
 	default:
 		return of, false
@@ -181,7 +181,7 @@ func (o *Operator) archiveSourcesTail(ctx context.Context, c fleet.Cluster, sour
 	if c.Opened == 0 || c.Origin.Committed.Index == 0 || o.hints.survey(c).ArchiveOff {
 		return nil
 	}
-	if p := c.Provisional; p != nil && p.Before.Unproved != nil && (mayBeOtherHistory(p.Before) || c.Origin.Committed.Term.Generation() != c.Opened) {
+	if p := c.Provisional; p != nil && p.Before.Hold != nil && (mayBeOtherHistory(p.Before) || c.Origin.Committed.Term.Generation() != c.Opened) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestTailUpload)

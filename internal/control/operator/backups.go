@@ -136,7 +136,7 @@ func (o *Operator) backUpNow(ctx context.Context, req api.BackUpRequest) (fleet.
 			return fleet.Backup{}, fleet.Refuse(fleet.Mismatch, "%s is now another cluster of the same name", req.Cluster)
 		}
 		if record.BehindStore() {
-			return fleet.Backup{}, fleet.Refuse(fleet.Behind, "%s is blocked: %s", req.Cluster, record.Unproved.Why)
+			return fleet.Backup{}, fleet.Refuse(fleet.Behind, "%s is blocked: %s", req.Cluster, record.Hold.Why)
 		}
 		request := o.Backups.request(record.Cluster)
 		if req.KeepAll {

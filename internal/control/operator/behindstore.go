@@ -140,7 +140,7 @@ func (o *Operator) goesOnFromWhatIsLeft(ctx context.Context, c fleet.Cluster) bo
 }
 
 func servesOwnHistory(c fleet.Cluster) bool {
-	return c.Phase == fleet.Open && c.Unproved == nil && c.Dispute == "" && c.Override == nil && !c.Deleting
+	return c.Phase == fleet.Open && c.Hold == nil && c.Dispute == "" && c.Override == nil && !c.Deleting
 }
 
 // blockBehindStore records what was found of a generation. The record has often changed in other ways meanwhile.
@@ -187,7 +187,7 @@ func (o *Operator) noteBehind(ctx context.Context, c fleet.Cluster) error {
 	if !c.BehindStore() {
 		return nil
 	}
-	return o.backups.NoteBehind(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, c.Opened, c.Unproved.Reach)
+	return o.backups.NoteBehind(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID}, c.Opened, c.Hold.Reach)
 }
 
 // lacks reports whether a cluster's leader does not go on from an entry that the store had before this call. It fails if it can't tell.

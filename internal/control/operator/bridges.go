@@ -81,7 +81,7 @@ func (o *Operator) storeBridge(ctx context.Context, c fleet.Cluster, source flee
 	if err := o.archiveSourcesTail(ctx, c, source.Volume, agent); err != nil {
 		slog.Warn("the last revisions before an override may not be restorable", "cluster", c.Spec.Name, "error", err)
 	}
-	unproved := c.Provisional != nil && c.Provisional.Before.Unproved != nil
+	unproved := c.Provisional != nil && c.Provisional.Before.Hold != nil
 	if c.Opened != 0 && !c.Origin.Resum && c.Dispute == "" && !unproved {
 		if _, err := insist(ctx, api.StoreBridge, o.Agents, agent, api.BridgeRequest{Source: source, Origin: c.Origin}); err == nil {
 			return nil

@@ -31,7 +31,7 @@ func TestEveryOverridesSourceIsAskedForItsTailUnlessThatMayBeAnotherHistory(t *t
 	unproved := func(cause fleet.Reason, guessed bool) func(*fleet.Cluster) {
 		return func(c *fleet.Cluster) {
 			c.Provisional = &fleet.Provisional{Before: c.State}
-			c.Provisional.Before.Unproved, c.Provisional.Before.Guessed = &fleet.Block{Cause: cause}, guessed
+			c.Provisional.Before.Hold, c.Provisional.Before.Guessed = &fleet.Hold{Cause: cause}, guessed
 		}
 	}
 	for name, test := range map[string]struct {

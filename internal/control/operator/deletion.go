@@ -46,7 +46,7 @@ func (o *Operator) withdrawDeletion(ctx context.Context, c fleet.Cluster) error 
 		return err
 	}
 	r, err := o.store.Get(ctx, c.Spec.Name) // after the note, so that it can't be this ledger's own
-	if err != nil || r.UID != c.UID || r.Deleting || r.Unproved != nil {
+	if err != nil || r.UID != c.UID || r.Deleting || r.Hold != nil {
 		return err
 	}
 	return o.backups.WithdrawDeletion(ctx, o.store.CopyOf(r), notes)

@@ -50,17 +50,17 @@ func (o *Operator) archiveHeld(ctx context.Context, look message.Assessment) err
 	}
 	last := look.Held.Last
 	silentMirror := slices.ContainsFunc(look.Held.Unknown, func(unread fleet.Copy) bool { return unread.Mirror != "" })
-	leavesThem := c.ConfirmedStopped && (!silentMirror || c.Unproved != nil)
+	leavesThem := c.ConfirmedStopped && (!silentMirror || c.Hold != nil)
 	switch {
 	case look.Block == nil:
 		return errors.New("it is being recovered, and can be backed up once it has opened")
-	case leavesThem && (len(look.Held.Unknown) > 0 || c.Unproved != nil && c.Unproved.Cause == fleet.OutOfReach):
+	case leavesThem && (len(look.Held.Unknown) > 0 || c.Hold.Kind() == fleet.HeldUnread):
 		if last.Index != 0 && committed.Commit.Index != 0 {
 			last = committed.Commit
 		}
 	case len(look.Held.Unknown) > 0:
 		return fmt.Errorf("%v can't be read, and may have later ones", look.Held.Unknown)
-	case c.Unproved != nil && c.Unproved.Cause != fleet.Empty: // with any other cause, the record may not list every copy
+	case c.Hold != nil && c.Hold.Kind() != fleet.HeldLost: // under any other hold, the record may not list every copy
 		return errors.New("its state is not proved")
 	}
 	if last.Index == 0 {

@@ -16,7 +16,7 @@ func TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor(t *testing.T
 	later := fleet.Position{Term: takenEnd.Term, Index: takenEnd.Index + 1}
 	stray := backup.Segment{After: fleet.Position{Term: takenEnd.Term, Index: 70}, Last: fleet.Position{Term: takenEnd.Term, Index: 80}, Revision: 20, At: time.Now()}
 	unproved := func(cause fleet.Reason) func(*message.Assessment) {
-		return func(a *message.Assessment) { a.Record.Unproved = &fleet.Block{Cause: cause} }
+		return func(a *message.Assessment) { a.Record.Hold = &fleet.Hold{Cause: cause} }
 	}
 	// stopped has a silent copy that the person confirms is off, beside a survivor with an entry that may count.
 	stopped := func(committed fleet.Position) func(*message.Assessment) {

@@ -72,7 +72,7 @@ func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 		row.Unarchived, row.BackupAge = true, max(row.BackupAge, late)
 	}
 	switch whole := s.Serving >= c.Spec.Members; {
-	case c.Unproved != nil && !c.Deleting && !s.Barred && s.Serving > 0 && s.MayServe(): // while its voters renew their leases
+	case c.Hold != nil && !c.Deleting && !s.Barred && s.Serving > 0 && s.MayServe(): // while its voters renew their leases
 		row.State = message.Degraded
 	case c.Blocked != nil:
 		row.State = message.Blocked

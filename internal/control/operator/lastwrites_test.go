@@ -41,7 +41,7 @@ func TestARepeatedDeletionStoresOnlyALogThatGoesOnFromTheStore(t *testing.T) {
 				return none, fleet.Refuse(fleet.Diverged, "it has another entry")
 			})
 			require.NoError(t, o.change(t.Context(), func(c *fleet.Cluster) {
-				c.Deleting, c.Unproved = true, test.block
+				c.Deleting, c.Hold = true, (*fleet.Hold)(test.block)
 				c.OweLastWrites()
 			}))
 			r, err := o.store.Get(t.Context(), "a")

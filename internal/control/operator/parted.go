@@ -20,7 +20,7 @@ func (o *Operator) noteParting(ctx context.Context, c fleet.Cluster) (fleet.Clus
 			err = o.backups.NoteParted(ctx, stored, c.Opened)
 		}
 	}
-	if parted && (c.Provisional == nil || c.Provisional.Before.Unproved == nil) {
+	if parted && (c.Provisional == nil || c.Provisional.Before.Hold == nil) {
 		before := c
 		before.BlockBehindStore(fleet.Position{})
 		c.Provisional = &fleet.Provisional{Before: before.State}
@@ -33,7 +33,7 @@ func (o *Operator) mayHaveParted(ctx context.Context, c fleet.Cluster, stored ba
 	switch p := c.Provisional; {
 	case p != nil && p.Before.BehindStore():
 		return true, nil
-	case p == nil || p.Before.Unproved != nil: // the record does not show whether such a block had ended
+	case p == nil || p.Before.Hold != nil: // the record does not show whether such a block had ended
 		if was, err := o.backups.WasBehind(ctx, stored, c.Opened); was || err != nil {
 			return was, err
 		}

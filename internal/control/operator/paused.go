@@ -52,7 +52,7 @@ func (o *Operator) notePausedBlocks(ctx context.Context) {
 			if r.BehindStore() && r.Override == nil && slices.ContainsFunc(r.Members, o.seenRunning) {
 				looks.Go(func() error { return o.sealSomeIfPaused(ctx, r.Cluster, o.seenRunning) })
 			}
-			if r.Unproved != nil || r.Deleting || r.Override != nil {
+			if r.Hold != nil || r.Deleting || r.Override != nil {
 				continue
 			}
 			if s := o.hints.survey(r.Cluster); r.Blocked == nil && r.DownSince.IsZero() && r.Phase == fleet.Open && !s.Down() && !s.Barred {

@@ -43,7 +43,7 @@ func (o *Operator) tellSpecs(ctx context.Context) {
 		var changed, untold []ledger.Record
 		owned := make(map[fleet.ClusterUID]*toldSpec, len(known))
 		for r := range o.store.Each {
-			if r.Opened == 0 || r.Inherited || r.Unproved != nil && (!r.Deleting || !r.KnowsUID()) || o.peers.owner(r.Spec.Name) != o.id {
+			if r.Opened == 0 || r.Inherited || r.Hold != nil && (!r.Deleting || !r.KnowsUID()) || o.peers.owner(r.Spec.Name) != o.id {
 				continue
 			}
 			if owned[r.UID] = known[r.UID]; owned[r.UID] == nil {

@@ -151,7 +151,7 @@ func (ws *wardens) name(ctx context.Context, sets fleet.WardenSets) {
 
 // forget removes a deleted cluster's record. If its members may run on, its fence first goes where it stays.
 func (o *Operator) forget(ctx context.Context, r ledger.Record) error {
-	if !r.Fenced && (r.Opened != 0 || r.Unproved != nil) {
+	if !r.Fenced && (r.Opened != 0 || r.Hold != nil) {
 		if err := o.store.UpdateSettings(ctx, func(s *fleet.Settings) {
 			if !slices.Contains(s.Unsealed, r.UID) {
 				s.Unsealed = append(s.Unsealed, r.UID)

@@ -3,38 +3,32 @@ package fleet
 import "fmt"
 
 // A cluster that was copied, or put back, may lack writes that the backup store has. It is then blocked until a person
-// chooses a history (rule 16). Its record is sound, and is unproved only so that no release recovers it.
-
-// BehindStore reports whether the cluster is blocked for that.
-func (s State) BehindStore() bool { return s.Unproved != nil && s.Unproved.Cause == Behind }
-
-// MayLackDecisions reports whether the record is unproved for any other reason.
-func (s State) MayLackDecisions() bool { return s.Unproved != nil && !s.BehindStore() }
+// chooses a history (rule 16).
 
 // MayBlockBehindStore reports whether the cluster serves, or would again with no word from a person or a survey.
 func (c Cluster) MayBlockBehindStore() bool {
-	return c.Opened != 0 && c.Unproved == nil && c.Dispute == "" && c.Override == nil && !c.AwaitsOverride() && !c.Deleting && !c.Inherited
+	return c.Opened != 0 && c.Hold == nil && c.Dispute == "" && c.Override == nil && !c.AwaitsOverride() && !c.Deleting && !c.Inherited
 }
 
 // BlockBehindStore blocks a cluster whose log does not go on from the store's last entry.
 func (c *Cluster) BlockBehindStore(end Position) {
-	c.Unproved = &Block{Plan: fmt.Sprintf("b%x", uint64(end.Index)), Cause: Behind, Reach: end, Why: fmt.Sprintf(
+	c.Hold = &Hold{Plan: fmt.Sprintf("b%x", uint64(end.Index)), Cause: Behind, Reach: end, Why: fmt.Sprintf(
 		"the backup store has entry %[1]s of it, and its members are not known to have it, so it may have been copied or put back. "+
 			"`requorum restore %[2]s --latest` goes on from what the store has, and an override from what the members have. "+
 			"It also serves again once all that they lack is out of the store, as when %[2]s/%[3]s/ and ~log/%[2]s/%[3]s/ are moved away", end, c.Spec.Name, c.UID)}
-	c.Blocked = c.Unproved
+	c.Blocked = c.Hold.Block()
 	c.Close()
 }
 
 // LiftIfStoreEnds ends that block if the store has lost the entry, and no person has chosen yet. The cluster is then recovered.
 func (c *Cluster) LiftIfStoreEnds(end Position) (lifted bool) {
-	return c.BehindStore() && end.Compare(c.Unproved.Reach) < 0 && c.LiftBehindStore()
+	return c.BehindStore() && end.Compare(c.Hold.Reach) < 0 && c.LiftBehindStore()
 }
 
 // LiftBehindStore ends that block, unless a person has chosen.
 func (c *Cluster) LiftBehindStore() (lifted bool) {
 	if lifted = c.BehindStore() && c.Override == nil; lifted {
-		c.Unproved, c.Blocked = nil, nil
+		c.Hold, c.Blocked = nil, nil
 	}
 	return lifted
 }

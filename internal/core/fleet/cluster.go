@@ -121,9 +121,8 @@ type State struct {
 	Dispute string `json:"dispute,omitempty"`
 	// ClearedBy is an entry by which the last override had cleared the CORRUPT alarm, if there was one.
 	ClearedBy Index `json:"clearedBy,omitempty"`
-	// Unproved is set while the record may be an old one, or was rebuilt from volumes that don't prove the
-	// cluster's state (rule 16). Only an override or a deletion goes on meanwhile.
-	Unproved *Block `json:"unproved,omitempty"`
+	// Hold is set while the record may be an old one, or the cluster may lack what the backup store has (rule 16).
+	Hold *Hold `json:"unproved,omitempty"`
 	// Sighted is what has been seen of the cluster while it is unproved.
 	Sighted Sighted `json:"sighted,omitzero"`
 	// Inherited is set while the record only stands for a cluster that another fleet left in the backup store.
@@ -328,7 +327,7 @@ func (c Cluster) WhyNoLastBackup(serves bool) string {
 	switch {
 	case c.Deleting:
 		return "its deletion had begun already"
-	case !serves && (c.Blocked != nil || c.Unproved != nil):
+	case !serves && (c.Blocked != nil || c.Hold != nil):
 		return "it is blocked"
 	case c.Opened == 0:
 		return "it never opened"

@@ -97,7 +97,7 @@ func (c Cluster) ledToOpened(g Generation, v VolumeID) bool {
 // ListFound puts a mirror on record that a keeper has shown and the record lacks, and reports whether it did.
 // One of a later generation shows the record to be old, and is left to the rebuild that follows. A recovery that is under way is not disturbed.
 func (c *Cluster) ListFound(t MirrorTestimony) bool {
-	busy := c.Phase != Open && c.Blocked == nil || c.Unproved != nil || c.Deleting
+	busy := c.Phase != Open && c.Blocked == nil || c.Hold != nil || c.Deleting
 	if busy || t.Of.UID != c.UID || c.Mirror(t.ID) != nil || t.Of.Generation() > c.Generation {
 		return false
 	}

@@ -74,9 +74,9 @@ func (c *Cluster) withdraw() {
 		c.Mirrors[i].Keep = was.Mirror(m.ID) != nil && was.Mirror(m.ID).Keep
 	}
 	c.Lapsed = append(slices.Clip(c.Lapsed), Gap{After: was.Seated(), Before: c.Generation + 1})
-	if was.Unproved != nil {
+	if was.Hold != nil {
 		c.Lapsed[len(c.Lapsed)-1].Doubted = was.NextGeneration() - 1
-		c.Unproved, c.Sighted = was.Unproved, was.Sighted
+		c.Hold, c.Sighted = was.Hold, was.Sighted
 	}
 	c.Members, c.Retired, c.Origin, c.Losses = was.Members, was.Retired, was.Origin, was.Losses
 	c.Proposal, c.Lineage, c.VotersChanged, c.SkipTo = was.Proposal, was.Lineage, was.VotersChanged, was.SkipTo

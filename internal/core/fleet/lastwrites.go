@@ -19,15 +19,15 @@ func (c *Cluster) SettleLastWrites() { c.Baseless = 0 }
 // blocked after a rebuild, for an earlier order that may have owed them, or for want of the store, which would show one.
 // No block of those has its last entries archived. It is false if they may not follow from what the store has.
 func (c Cluster) MayHaveOwedLastWrites() bool {
-	return c.MayBeDeletedBefore() && c.Unproved.Reach == Position{} && !c.Deleting && !c.Guessed && c.Opened != 0 && c.KnowsUID()
+	return c.MayBeDeletedBefore() && c.Hold.Reach == Position{} && !c.Deleting && !c.Guessed && c.Opened != 0 && c.KnowsUID()
 }
 
 // MayBeDeletedBefore reports whether the cluster has such a block. No backup then shows that the store has its history.
 func (c Cluster) MayBeDeletedBefore() bool {
-	return c.Unproved != nil && (c.Unproved.Cause == Condemned || c.Unproved.Cause == StoreAway)
+	return c.Hold.Kind() == HeldCondemned || c.Hold.Kind() == HeldForStore
 }
 
 // BlockedWithData reports whether the cluster can have no last backup, though a deletion would destroy writes that it may have taken.
 func (c Cluster) BlockedWithData() bool {
-	return !c.Deleting && !c.Inherited && (c.Unproved != nil || c.Blocked != nil && c.Opened != 0)
+	return !c.Deleting && !c.Inherited && (c.Hold != nil || c.Blocked != nil && c.Opened != 0)
 }

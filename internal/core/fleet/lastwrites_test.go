@@ -7,7 +7,7 @@ import (
 )
 
 func TestAnUnprovedClusterThatServesGetsALastBackup(t *testing.T) {
-	c := Cluster{State: State{Opened: 1, Unproved: &Block{}}}
+	c := Cluster{State: State{Opened: 1, Hold: &Hold{}}}
 	require.Empty(t, c.WhyNoLastBackup(true))
 	require.NotEmpty(t, c.WhyNoLastBackup(false))
 }

@@ -87,20 +87,10 @@ func (c Cluster) Contradiction(m Marks) string {
 	return ""
 }
 
-// Hold stops all work on a cluster whose record is contradicted, until that is made again from its
-// volumes. A hold has no plan, so it can't be overridden.
-func (c *Cluster) Hold(contradiction string) {
-	c.Unproved = &Block{Cause: RolledBack, Why: "the ledger's record may be an old one: " + contradiction}
-	c.Blocked, c.Override = c.Unproved, nil
-}
-
-// Held reports whether the record is as Hold left it.
-func (c Cluster) Held() bool { return c.Unproved != nil && c.Unproved.Plan == "" }
-
 // Leases reports whether an operator may tell the member that its generation has opened (rule 13).
 func (c Cluster) Leases(id Identity) bool {
 	m := c.Member(id.Volume)
-	return m != nil && c.Identity(*m) == id && c.Phase == Open && c.Unproved == nil && !c.Deleting
+	return m != nil && c.Identity(*m) == id && c.Phase == Open && c.Hold == nil && !c.Deleting
 }
 
 // Tagged reports whether the volume's name says which cluster of that name it was made for.
@@ -126,5 +116,5 @@ func (c Cluster) IsNamesakes(v VolumeID) bool { return c.KnowsUID() && v.Tagged(
 // NeverIssued reports whether the volume was made for the cluster by a decision that the record lacks.
 // Unlike a Contradiction, it takes only the scheduler's word.
 func (c Cluster) NeverIssued(v VolumeID) bool {
-	return v.Serial() > c.Serial && c.Unproved == nil && v.MadeFor(c.UID)
+	return v.Serial() > c.Serial && c.Hold == nil && v.MadeFor(c.UID)
 }

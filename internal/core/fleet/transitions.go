@@ -54,7 +54,7 @@ func (c *Cluster) CloseForDeletion() {
 // Begin moves to the next generation, with its gates shut (rule 5). It ends all that was pending in the closed one.
 func (c *Cluster) Begin() {
 	c.Generation, c.Phase = c.NextGeneration(), Opening
-	c.Proposal, c.Override, c.Unproved = nil, nil, nil
+	c.Proposal, c.Override, c.Hold = nil, nil, nil
 	c.Sighted = Sighted{}
 	c.SkipTo, c.Lineage, c.VotersChanged = 0, 0, 0
 }
@@ -97,7 +97,7 @@ func (c *Cluster) RestateLapse(lapsed Generation) {
 		}
 	}
 	c.Generation, c.Phase = lapsed, Closing
-	if c.Unproved == nil {
+	if c.Hold == nil {
 		c.Lapsed[len(c.Lapsed)-1].Doubted, c.FenceThrough = 0, lapsed
 	}
 }

@@ -91,7 +91,7 @@ func Explains(m *fleet.Maintenance, c fleet.Cluster, sight detect.Sight) bool {
 			return false
 		}
 	}
-	return inside > 0 && inside+outside >= c.Spec.Members && c.Unproved == nil
+	return inside > 0 && inside+outside >= c.Spec.Members && c.Hold == nil
 }
 
 // serves excuses a leader's lag while a voter in the place is off, since a leader also reports its followers'.

@@ -61,7 +61,7 @@ func (s Standing) Drops(short bool) fleet.Index {
 func Judge(c fleet.Cluster, floors fleet.Floors, keeper fleet.MachineID, ref Ref) Standing {
 	m := c.Mirror(ref.ID)
 	switch {
-	case c.UID != ref.Of.UID || c.Unproved != nil || m == nil || m.Of != ref.Of || m.Keeper != keeper:
+	case c.UID != ref.Of.UID || c.Hold != nil || m == nil || m.Of != ref.Of || m.Keeper != keeper:
 		return Standing{} // the record can't explain it, which is no order to delete it (rule 18)
 	case m.State == fleet.Discarded:
 		return Standing{Unwanted: true}

@@ -44,7 +44,7 @@ func AcceptInPause(c *fleet.Cluster, look message.Assessment, req message.Overri
 		return false, nil
 	}
 	c.NoteOverride(next)
-	if c.Unproved != nil || c.Dispute != "" {
+	if c.Hold != nil || c.Dispute != "" {
 		c.Close()
 	}
 	return true, nil
@@ -54,7 +54,7 @@ func checkPlan(c fleet.Cluster, look message.Assessment, req message.OverrideReq
 	switch block := look.Block; {
 	case c.Deleting:
 		return fleet.Refuse(fleet.Mismatch, "%s is being deleted", req.Cluster)
-	case c.Unproved != nil && c.Unproved.Cause == fleet.StoreAway:
+	case c.Hold.Kind() == fleet.HeldForStore:
 		return fleet.Refuse(fleet.OutOfReach, "%s can't be overridden until the backup store is back, since the rebuilt ledger can't tell which generations were used", req.Cluster)
 	case block == nil:
 		return fleet.Refuse(fleet.Mismatch, "%s is not blocked, so it needs no override: %s", req.Cluster, look.Conclusion)

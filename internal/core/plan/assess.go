@@ -67,7 +67,7 @@ func Assess(o Observation, memory Memory) message.Assessment {
 	}
 	if a.Block != nil && o.Archived != nil && o.Cluster.Override == nil {
 		a.Block, a.ArchivedRevision = new(*a.Block), o.Archived.Revision
-		a.Block.LostRevisions = max(a.Block.LostRevisions, evidence.LostOfArchive(p.evidence(), o.Backup, *o.Archived, o.Cluster.Unproved == nil))
+		a.Block.LostRevisions = max(a.Block.LostRevisions, evidence.LostOfArchive(p.evidence(), o.Backup, *o.Archived, o.Cluster.Hold == nil))
 	}
 	if a.Block != nil || o.Cluster.Dispute != "" {
 		a.Committed = p.committed()

@@ -23,11 +23,11 @@ func TestVolumesThatAreNotListedCanBeAssessed(t *testing.T) {
 func TestARebuiltClusterWithNoVolumeInReachIsRestoredFromItsBackup(t *testing.T) {
 	s := healthy(3)
 	s.strand(1, 2, 3)
-	s.Cluster.Phase, s.Cluster.Unproved, s.Cluster.SkipTo = fleet.Closing, &fleet.Block{Plan: "u1", Need: 2}, 1001
+	s.Cluster.Phase, s.Cluster.Hold, s.Cluster.SkipTo = fleet.Closing, &fleet.Hold{Plan: "u1", Need: 2}, 1001
 	s.Backup = &fleet.Backup{Key: "stored", Applied: entry(5)}
 	s.after(lease)
 	require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
 	s.next()
 	require.Equal(t, s.Backup, s.Cluster.Origin.Backup)
-	require.Nil(t, s.Cluster.Unproved)
+	require.Nil(t, s.Cluster.Hold)
 }

@@ -11,13 +11,13 @@ const LastStoredGeneration fleet.Generation = 1 << 53 / evidence.RevisionLeap
 
 // belowStore reports whether the next generation's number may be one that another copy of the cluster has used.
 func (p *planner) belowStore() bool {
-	return p.Cluster.BehindStore() && p.Cluster.NextGeneration() <= p.Cluster.Unproved.Reach.Term.Generation()
+	return p.Cluster.BehindStore() && p.Cluster.NextGeneration() <= p.Cluster.Hold.Reach.Term.Generation()
 }
 
 // leapPastStore moves the counters as a rebuild does. It waits for a person's choice, so that a stray object leaves no trace.
 func (p *planner) leapPastStore() {
 	c := &p.next
-	c.Serial = max(c.Serial, uint32(c.Unproved.Reach.Term.Generation())) + fleet.RebuildLeap
+	c.Serial = max(c.Serial, uint32(c.Hold.Reach.Term.Generation())) + fleet.RebuildLeap
 	c.SkipTo = fleet.Generation(c.Serial)
 	c.LeapPast = max(c.History, c.LeapPast) + fleet.Revision(c.SkipTo-c.Opened)*evidence.RevisionLeap
 	p.conclude("The next generation is %d, which is past any in the backup store.", c.SkipTo)

@@ -204,7 +204,7 @@ func Keep(look message.Assessment, req message.KeepRequest) (fleet.Override, *fl
 		return fleet.Override{}, fleet.Refuse(fleet.NotFound, "%s has no member named %.80q", c.Spec.Name, req.Volume)
 	case c.Dispute == "":
 		return fleet.Override{}, look.Undisputed()
-	case c.Phase != fleet.Open || c.Deleting || c.Unproved != nil:
+	case c.Phase != fleet.Open || c.Deleting || c.Hold != nil:
 		return fleet.Override{}, fleet.Refuse(fleet.Busy, "no copy of %s can be chosen now: %s", c.Spec.Name, look.Conclusion)
 	case retired != nil && !req.AcceptDataLoss:
 		return fleet.Override{}, fleet.Refuse(fleet.Behind, "%s was replaced, and lacks the writes after revision %d: keep a member and put the right values back, "+

@@ -23,7 +23,7 @@ func (p *planner) unlessItLapses(goOn func()) {
 		return
 	}
 	var why string
-	if p.Cluster.Provisional.Before.Unproved != nil {
+	if p.Cluster.Provisional.Before.Hold != nil {
 		why = p.readMissing()
 	} else {
 		why = p.judgeAgain()
@@ -88,7 +88,7 @@ func (p *planner) awaitComing(coming []fleet.Member, enough bool) {
 func (p *planner) readMissing() (why string) {
 	c := p.Cluster
 	var missing []fleet.Member
-	for _, v := range c.Provisional.Before.Unproved.Missing {
+	for _, v := range c.Provisional.Before.Hold.Missing {
 		if c.Member(v) == nil {
 			missing = append(missing, fleet.Member{Volume: v})
 		}

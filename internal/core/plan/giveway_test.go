@@ -146,7 +146,7 @@ func decidedInDoubt(t *testing.T) (*scene, fleet.Cluster) {
 	s := healthy(3)
 	s.strand(2, 3)
 	s.Cluster.Phase, s.Cluster.SkipTo = fleet.Closing, 1001
-	s.Cluster.Unproved = &fleet.Block{Plan: "u1", Need: 1, Missing: []fleet.VolumeID{vol(2), vol(3)}}
+	s.Cluster.Hold = &fleet.Hold{Plan: "u1", Need: 1, Missing: []fleet.VolumeID{vol(2), vol(3)}}
 	s.testify(1, 12, 1)
 	s.next()
 	require.NoError(t, s.give(message.OverrideRequest{ConfirmedStopped: true}))
@@ -180,7 +180,7 @@ func TestTheOverrideOfARebuiltRecordGivesWayToTheVolumesThatReturn(t *testing.T)
 	})
 	s.next()
 	require.True(t, s.Cluster.LapsedInDoubt(), s.last.Conclusion)
-	require.Equal(t, before.Unproved, s.Cluster.Unproved, "no majority proves it, so the ledger must read the volumes again")
+	require.Equal(t, before.Hold, s.Cluster.Hold, "no majority proves it, so the ledger must read the volumes again")
 	require.Equal(t, before.Members, s.Cluster.Members)
 	require.True(t, s.Cluster.WasSkipped(1001))
 	require.False(t, s.Cluster.WasSkipped(2), "the lost ledger may have opened it")

@@ -8,14 +8,14 @@ import (
 // heldByCopies says how far the cluster's copies reach. An unproved record can't tell which of them are of its history.
 func (p *planner) heldByCopies() (h message.Held) {
 	for _, c := range p.Cluster.Copies() {
-		if !c.Joins && (p.Cluster.Unproved == nil || c.Use == fleet.Doomed) {
+		if !c.Joins && (p.Cluster.Hold == nil || c.Use == fleet.Doomed) {
 			continue
 		}
 		if c.Mirror == "" {
 			c.Machine = p.Volumes[c.Volume].Where.Machine
 		}
 		// A rebuilt ledger knows no machine that has not called in, so one that it lacks may not have been removed.
-		forgotten := c.Mirror != "" && p.Cluster.Unproved != nil && p.Machines[c.Machine].ID == ""
+		forgotten := c.Mirror != "" && p.Cluster.Hold != nil && p.Machines[c.Machine].ID == ""
 		switch disk, fault := p.shownBy(c); {
 		case p.mayYetBeRead(c), forgotten, disk == nil && fault != nil && fault.Reason != fleet.Empty:
 			h.Unknown = append(h.Unknown, c)

@@ -48,6 +48,6 @@ func TestAMirrorOnAMachineThatARebuildForgotMayHoldWrites(t *testing.T) {
 		return slices.ContainsFunc(p.heldByCopies().Unknown, func(c fleet.Copy) bool { return c.Mirror == "last" })
 	}
 	require.False(t, mayHold(), "its machine was removed")
-	s.Cluster.Unproved = &fleet.Block{Cause: fleet.Empty}
+	s.Cluster.Hold = &fleet.Hold{Cause: fleet.Empty}
 	require.True(t, mayHold())
 }

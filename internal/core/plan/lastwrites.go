@@ -31,5 +31,5 @@ func (p *planner) storeLastWrites() {
 
 // destroyedBeforeRebuild reports whether a rebuild brought the cluster back with no volume left to store anything from.
 func (p *planner) destroyedBeforeRebuild() bool {
-	return p.Cluster.Unproved != nil && len(p.members(func(m fleet.Member) bool { return !p.gone(m.Volume) })) == 0
+	return p.Cluster.Hold != nil && len(p.members(func(m fleet.Member) bool { return !p.gone(m.Volume) })) == 0
 }

@@ -39,7 +39,7 @@ func TestADeletionDestroysNothingUntilAMajoritysFreshestLogIsStored(t *testing.T
 
 func TestADeletionAfterARebuildWaitsOnlyWhileAVolumeIsLeft(t *testing.T) {
 	s := healthy(3)
-	s.Cluster.Deleting, s.Cluster.Unproved = true, &fleet.Block{Cause: fleet.Condemned}
+	s.Cluster.Deleting, s.Cluster.Hold = true, &fleet.Hold{Cause: fleet.Condemned}
 	s.Cluster.OweLastWrites()
 	s.strand(1, 2, 3)
 	for n := 1; n <= 3; n++ {

@@ -84,7 +84,7 @@ func (p *planner) fillsMirror(m fleet.Member) bool {
 
 // confirmMirrors records what the members say of their mirrors. It comes before the rest of a pass.
 func (p *planner) confirmMirrors() {
-	if p.Cluster.Phase == fleet.Closing || p.Cluster.Unproved != nil {
+	if p.Cluster.Phase == fleet.Closing || p.Cluster.Hold != nil {
 		return
 	}
 	for _, m := range p.Cluster.Members {
@@ -109,7 +109,7 @@ func (p *planner) tendMirrors(quorum *message.MemberState) {
 }
 
 func (p *planner) adjustMirrors(quorum *message.MemberState, mayAttach func(fleet.Member) bool) {
-	if p.next.Phase == fleet.Closing || p.next.Unproved != nil || p.next.Generation != p.Cluster.Generation {
+	if p.next.Phase == fleet.Closing || p.next.Hold != nil || p.next.Generation != p.Cluster.Generation {
 		return
 	}
 	if quorum != nil && !slices.Equal(votersOf(p.Cluster), votersOf(p.next)) {

@@ -29,7 +29,7 @@ func (p *planner) discardMirrors(unwanted func(fleet.Mirror) bool) {
 // deleteDiscarded has the keepers delete what is discarded, and strikes off what they no longer have. One that
 // is away is struck off too: its keeper deletes nothing for that, and shows it again when it returns.
 func (p *planner) deleteDiscarded() {
-	if p.next.Unproved != nil && !p.next.Deleting {
+	if p.next.Hold != nil && !p.next.Deleting {
 		return
 	}
 	p.next.Mirrors = slices.DeleteFunc(p.next.Mirrors, func(mirror fleet.Mirror) bool {
@@ -113,7 +113,7 @@ func (p *planner) readAbandoned() {
 	for _, mirror := range p.next.Mirrors {
 		t, g := p.mirrorTestimony(mirror), mirror.Of.Generation()
 		spare := !mirror.Keep && mirror.State != fleet.InForce && mirror.State != fleet.Discarded
-		if spare && p.Cluster.Opened < g && g < p.Cluster.Generation && p.next.Unproved == nil && p.heard(mirror) && (t == nil || !t.Sealed && t.Fault == nil) {
+		if spare && p.Cluster.Opened < g && g < p.Cluster.Generation && p.next.Hold == nil && p.heard(mirror) && (t == nil || !t.Sealed && t.Fault == nil) {
 			p.readMirror(mirror, 0)
 		}
 	}

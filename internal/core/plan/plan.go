@@ -63,7 +63,7 @@ func next(o Observation, memory Memory) Decision {
 		p.inherited()
 	case o.Cluster.Deleting:
 		p.deleteCluster()
-	case o.Cluster.Unproved != nil:
+	case o.Cluster.Hold != nil:
 		p.unproved()
 	case p.contradiction(heard) != "":
 		p.hold(heard)

@@ -130,7 +130,7 @@ func (p *planner) deleteCluster() {
 	case len(c.Members)+len(c.Mirrors) == 0 && len(away) > 0 && len(away) == len(own):
 		p.giveUp(away)
 	case len(c.Members)+len(own)+len(c.Mirrors) > 0:
-	case c.Fenced || c.Opened == 0 && c.Unproved == nil:
+	case c.Fenced || c.Opened == 0 && c.Hold == nil:
 		p.out.Forget = true
 	case c.ConfirmedStopped:
 		p.out.Forget = p.waitForFence(fence.Fence{Kind: fence.AfterLease})

@@ -60,7 +60,7 @@ func (o Observation) withoutSick() Observation {
 // nextWithoutSick plans as if the sick machines were dead, and reports whether the cluster can do without them.
 func nextWithoutSick(o Observation, memory Memory) (_ Decision, can bool) {
 	c := o.Cluster
-	ordinary := c.Opened == c.Generation && c.Blocked == nil && c.Override == nil && c.Provisional == nil && c.Unproved == nil && c.Dispute == ""
+	ordinary := c.Opened == c.Generation && c.Blocked == nil && c.Override == nil && c.Provisional == nil && c.Hold == nil && c.Dispute == ""
 	if o.Remainder == nil || !ordinary || c.Deleting || c.Inherited || c.Phase == fleet.Opening {
 		return Decision{}, false
 	}

@@ -31,7 +31,7 @@ func (p *planner) contradiction(heard map[fleet.VolumeID]Seen) (why string) {
 // hold stops all work on a record that is contradicted, and keeps what the volumes showed for the ledger's survey.
 func (p *planner) hold(heard map[fleet.VolumeID]Seen) {
 	c := &p.next
-	c.Hold(p.contradiction(heard))
+	c.Contradict(p.contradiction(heard))
 	for _, m := range p.Cluster.Members {
 		agent := heard[m.Volume].Agent
 		own := agent != nil && agent.Identity.UID == c.UID && agent.Identity.Volume == m.Volume
@@ -42,7 +42,7 @@ func (p *planner) hold(heard map[fleet.VolumeID]Seen) {
 			c.Sighted.Later = max(c.Sighted.Later, agent.Opened)
 		}
 	}
-	p.blockOn(c.Unproved)
+	p.blockOn(c.Hold.Block())
 }
 
 // sealedBase says how a retired volume shows that the generation was closed, or is empty. With a sealed
@@ -130,11 +130,11 @@ func (p *planner) recallJoined() (corrected bool) {
 // unproved waits for the ledger to prove the record. Only an override goes on meanwhile, however many
 // volumes testify: they may be those of a generation that was replaced.
 func (p *planner) unproved() {
-	c, doubt := p.Cluster, p.Cluster.Unproved
+	c, doubt := p.Cluster, p.Cluster.Hold.Block()
 	// The ledger's next survey will read a volume that has returned, and may need no override.
 	stale := slices.ContainsFunc(doubt.Missing, p.showsData)
 	switch {
-	case c.Held():
+	case c.Contradicted():
 		p.blockOn(doubt)
 	case c.Override != nil && p.belowStore():
 		p.leapPastStore()
@@ -168,10 +168,9 @@ func (p *planner) unproved() {
 	}
 }
 
-// sealInDoubt is the generation to seal while the record is unproved, or zero. Voters that are all in touch renew each
-// other's leases, so only a seal stops a cluster that the store or a later namesake speaks against.
+// sealInDoubt is the generation to seal while the record is unproved, or zero.
 func (p *planner) sealInDoubt() fleet.Generation {
-	if c := p.Cluster; c.Phase == fleet.Closing && c.Unproved != nil && (c.BehindStore() || c.Unproved.Cause == fleet.Condemned || c.Unproved.Cause == fleet.Foreign) {
+	if c := p.Cluster; c.Phase == fleet.Closing && c.Hold.Seals() {
 		return c.Generation
 	}
 	return 0

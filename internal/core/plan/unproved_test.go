@@ -21,7 +21,7 @@ func TestRule16AVolumeThatKnowsMoreThanTheRecordHoldsTheCluster(t *testing.T) {
 			s := healthy(3)
 			s.see(2, func(v *Seen) { mark(v.Agent) })
 			require.Empty(t, s.next())
-			require.True(t, s.Cluster.Held())
+			require.True(t, s.Cluster.Contradicted())
 			require.False(t, s.Cluster.Leases(s.Cluster.Identity(*s.member(1))))
 			require.Empty(t, s.after(lease))
 			_, err := Accept(&s.Cluster, Assess(s.Observation, nil), message.OverrideRequest{ConfirmedStopped: true}, "dana", s.Now)
@@ -33,7 +33,7 @@ func TestRule16AVolumeThatKnowsMoreThanTheRecordHoldsTheCluster(t *testing.T) {
 func TestRule16AnUnprovedMajorityIsNoEvidence(t *testing.T) {
 	s := healthy(3)
 	s.loseQuorum()
-	s.Cluster.Phase, s.Cluster.Unproved, s.Cluster.SkipTo = fleet.Closing, &fleet.Block{Plan: "u1", Need: 1}, 1001
+	s.Cluster.Phase, s.Cluster.Hold, s.Cluster.SkipTo = fleet.Closing, &fleet.Hold{Plan: "u1", Need: 1}, 1001
 	for n := 1; n <= 3; n++ {
 		s.testify(n, 12, 1)
 	}
@@ -50,7 +50,7 @@ func TestRule16AnUnprovedMajorityIsNoEvidence(t *testing.T) {
 	require.NotNil(t, s.last.Certificate.Override)
 	require.NotZero(t, s.Cluster.Origin.MinRevision, "a later generation may have used the revisions that follow")
 	require.EqualValues(t, 1001, s.Cluster.Generation)
-	require.Nil(t, s.Cluster.Unproved)
+	require.Nil(t, s.Cluster.Hold)
 	loss, kept := s.Cluster.Losses.Of(vol(3))
 	require.True(t, kept)
 	require.Equal(t, entry(12), loss.Kept.Last)
@@ -121,7 +121,7 @@ func TestAVolumeThatIsBeingDetachedStillShowsThatTheRecordIsOld(t *testing.T) {
 		v.Moving, v.Agent.Opened = &scheduling.Call{Verb: scheduling.Detach}, s.Cluster.Opened+1
 	})
 	s.next()
-	require.True(t, s.Cluster.Held())
+	require.True(t, s.Cluster.Contradicted())
 }
 
 func TestASealedMirrorHoldsAnOpenRecordAndIsNotReleased(t *testing.T) {
@@ -133,7 +133,7 @@ func TestASealedMirrorHoldsAnOpenRecordAndIsNotReleased(t *testing.T) {
 		mirror.Sealed, mirror.Stalls, mirror.Waited = true, true, attachGrace
 	})
 	s.after(attachGrace)
-	require.True(t, s.Cluster.Held())
+	require.True(t, s.Cluster.Contradicted())
 	require.Equal(t, before, s.Cluster.Mirrors)
 }
 
@@ -153,7 +153,7 @@ func TestANamesakesVolumeIsNeverDestroyed(t *testing.T) {
 		return slices.ContainsFunc(s.last.Steps, func(step Step) bool { return step.Schedule == scheduling.Delete })
 	}
 	deleted := func(s *scene) {
-		s.Cluster.Members, s.Cluster.Unproved, s.Cluster.Deleting, s.Cluster.ConfirmedStopped = nil, &fleet.Block{}, true, true
+		s.Cluster.Members, s.Cluster.Hold, s.Cluster.Deleting, s.Cluster.ConfirmedStopped = nil, &fleet.Hold{}, true, true
 		s.next()
 	}
 	require.False(t, destroys(theirs, deleted))
@@ -181,7 +181,7 @@ func TestVotersThatWereOutrunAreSealedWhileTheRecordIsUnproved(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := healthy(3)
-			s.Cluster.Phase, s.Cluster.Unproved = fleet.Closing, &fleet.Block{Plan: "u1", Cause: fleet.Empty}
+			s.Cluster.Phase, s.Cluster.Hold = fleet.Closing, &fleet.Hold{Plan: "u1", Cause: fleet.Empty}
 			for n := 1; n <= 3; n++ {
 				s.testify(n, 12, 0)
 				s.see(n, func(v *Seen) { v.Agent.Running = true })
@@ -197,7 +197,7 @@ func TestVotersThatWereOutrunAreSealedWhileTheRecordIsUnproved(t *testing.T) {
 func TestNoOverrideIsGivenUntilTheStoreHasNumberedTheRebuild(t *testing.T) {
 	s := healthy(3)
 	s.loseQuorum()
-	s.Cluster.Phase, s.Cluster.Unproved = fleet.Closing, &fleet.Block{Plan: "u1", Cause: fleet.StoreAway}
+	s.Cluster.Phase, s.Cluster.Hold = fleet.Closing, &fleet.Hold{Plan: "u1", Cause: fleet.StoreAway}
 	for n := 1; n <= 3; n++ {
 		s.testify(n, 12, 1)
 	}

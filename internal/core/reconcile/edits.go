@@ -10,7 +10,7 @@ import (
 // depends on. Otherwise edits that came faster than the looks would keep the cluster down.
 func (l *look) passOverEdits() (passed bool) {
 	r, newest := l.r, l.current
-	if c := l.cluster; !r.reconciles || !l.thorough || c.Override != nil || c.Provisional != nil || c.Unproved != nil {
+	if c := l.cluster; !r.reconciles || !l.thorough || c.Override != nil || c.Provisional != nil || c.Hold != nil {
 		return false
 	}
 	if cached := r.view.Cached(); cached != nil && cached.Version > newest.Version {

@@ -106,7 +106,7 @@ func (f Facts) carryOver(next *fleet.Cluster, m fleet.Member, d Decision) {
 func (f Facts) mayHaveLostWrites(m fleet.Member, choice Choice) bool {
 	old, overridden := f.Cluster, choice.Override != nil
 	switch {
-	case old.Unproved != nil: // it may hold a generation that the record lacks
+	case old.Hold != nil: // it may hold a generation that the record lacks
 		return true
 	case old.Opened != 0 && !m.Fresh && (overridden || m.Former != 0):
 		return true
@@ -123,7 +123,7 @@ func (f Facts) provisional(choice Choice) *fleet.Provisional {
 	case choice.Override == nil:
 	case !choice.Override.GivesWay():
 		kept = nil
-	case kept == nil && (old.Unproved != nil || !old.Unopened() || old.Origin.Kind() == fleet.SameHistory):
+	case kept == nil && (old.Hold != nil || !old.Unopened() || old.Origin.Kind() == fleet.SameHistory):
 		kept = &fleet.Provisional{Before: old.State}
 	}
 	if t := f.Volumes[choice.Origin.Source].Testimony; kept != nil && t != nil && t.Identity.Generation() <= kept.Before.Generation {
@@ -147,7 +147,7 @@ func recall(next *fleet.Cluster, source fleet.VolumeID) {
 // keepRetired sets every retired volume aside, since an override deletes none: one that was replaced before
 // the outage may be the only copy of some writes. It returns those of which the loss can be told.
 func (f Facts) keepRetired(next *fleet.Cluster) (setAside []fleet.VolumeID) {
-	unproved := f.Cluster.Unproved != nil // any may then have writes that a forgotten override gave up
+	unproved := f.Cluster.Hold != nil // any may then have writes that a forgotten override gave up
 	for i, r := range next.Retired {
 		if r.Keep || !unproved && (r.Fresh || r.Deleting || f.Volumes[r.Volume].Gone) {
 			continue
@@ -188,7 +188,7 @@ func noteBaseless(next *fleet.Cluster) {
 func (f Facts) noteVoters(next *fleet.Cluster, sound bool) {
 	old, source := f.Cluster, next.Origin.Source
 	loss := &next.Losses[slices.IndexFunc(next.Losses, func(l fleet.Loss) bool { return l.Opened == old.Opened })]
-	if !old.Unopened() && old.Unproved == nil && old.Proposal == nil {
+	if !old.Unopened() && old.Hold == nil && old.Proposal == nil {
 		loss.Voters = slices.DeleteFunc(slices.Clone(loss.Voters), func(v fleet.VolumeID) bool { return old.Member(v) == nil || old.Member(v).Role != fleet.Voter })
 		loss.Spare = fleet.Majority(len(loss.Voters)) - 1
 	}

@@ -22,7 +22,7 @@ func (f Facts) sortMirrors(next *fleet.Cluster, overridden bool) {
 	fallsShort := overridden && c.Origin.Kind() == fleet.SameHistory && !next.Origin.Log.Holds(c.Origin.Log.Last)
 	for _, mirror := range c.Mirrors {
 		t, g := f.Mirrors[mirror.ID], mirror.Of.Generation()
-		redundant := g > c.Opened && c.Unproved == nil && !fleet.Gaps(c.Skipped).Has(g) && !fallsShort
+		redundant := g > c.Opened && c.Hold == nil && !fleet.Gaps(c.Skipped).Has(g) && !fallsShort
 		switch {
 		case mirror.Keep || mirror.State == fleet.Discarded:
 		case mirror.State != fleet.InForce && (redundant && neverServed(t) || t.ShowsNothing()):

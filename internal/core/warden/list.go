@@ -30,7 +30,7 @@ type Fence struct {
 // FenceOf returns what a record puts in the list. A generation that is only closed has no fence: it
 // will be replaced with no loss, once a majority is sealed and it can answer nothing.
 func FenceOf(c fleet.Cluster) Fence {
-	f := Fence{Through: c.FenceThrough, Doubted: c.Unproved != nil}
+	f := Fence{Through: c.FenceThrough, Doubted: c.Hold != nil}
 	switch {
 	case c.Deleting && !c.Fenced:
 		f.Through = Forever

@@ -85,7 +85,7 @@ func TestWhatARecordFences(t *testing.T) {
 		"being overridden":       {fleet.Cluster{State: fleet.State{Generation: 4, Opened: 4, Override: new(fleet.Override)}}, Fence{Through: 4}},
 		"overridden":             {fleet.Cluster{State: fleet.State{Generation: 9, Opened: 9, History: 2e9, FenceThrough: 3}}, Fence{Through: 3}},
 		"overridden by 2d3517c":  {fleet.Cluster{State: fleet.State{Generation: 9, Opened: 9, History: 2e9}}, Fence{Through: 8}},
-		"unproved":               {fleet.Cluster{State: fleet.State{Generation: 9, Opened: 9, History: 2e9, Unproved: new(fleet.Block)}}, Fence{Doubted: true}},
+		"unproved":               {fleet.Cluster{State: fleet.State{Generation: 9, Opened: 9, History: 2e9, Hold: new(fleet.Hold)}}, Fence{Doubted: true}},
 		"being deleted":          {fleet.Cluster{State: fleet.State{Generation: 1, Opened: 1, Deletion: fleet.Deletion{Deleting: true}}}, Fence{Through: Forever}},
 		"deleted, and is sealed": {fleet.Cluster{State: fleet.State{Generation: 1, Opened: 1, Deletion: fleet.Deletion{Deleting: true, Fenced: true}}}, Fence{}},
 	} {

@@ -116,7 +116,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 		w.tenantLeases.awaited = cert.Origin.Revoke.Bound
 	}
 	if cert.Override != nil {
-		if was.Unproved == nil && was.Opened == t.opened() {
+		if was.Hold == nil && was.Opened == t.opened() {
 			w.stillMeant(p)
 		}
 		w.overridden(was, *d.Record, cert, w.originOf(p, cert.Origin))
@@ -226,16 +226,16 @@ func (w *world) overridden(was, now fleet.Cluster, cert *fleet.Certificate, kept
 	if was.Override == nil || !reflect.DeepEqual(*was.Override, *cert.Override) {
 		w.breach("only a recorded override goes on", "%+v is not on record", cert.Override)
 	}
-	if was.Unproved != nil {
+	if was.Hold != nil {
 		w.count("override of what was unproved")
 		earlier, overrode, chosen := t.override, t.overrode, t.chosen
-		t.overriddenDoubt = &overriddenDoubt{cert.Origin.MinRevision, was.Unproved.Missing, w.ledger.rebuilds, func() {
+		t.overriddenDoubt = &overriddenDoubt{cert.Origin.MinRevision, was.Hold.Missing, w.ledger.rebuilds, func() {
 			t.override, t.overrode, t.chosen = earlier, overrode, chosen
 		}}
 	}
 	if o := cert.Override; o.Restore || o.Keep != "" {
 		t.yielding = nil
-	} else if !was.Unopened() && was.Unproved == nil {
+	} else if !was.Unopened() && was.Hold == nil {
 		t.yielding = &was
 	}
 	t.override, t.overrode = cert.Override, was.Opened
@@ -376,7 +376,7 @@ func (w *world) stillBlocked(block fleet.Block) {
 	if w.truth.override != nil {
 		return // the old generation was given up for good
 	}
-	if c.Unproved != nil || c.Opened != w.truth.opened() {
+	if c.Hold != nil || c.Opened != w.truth.opened() {
 		w.stillUnproved()
 		return
 	}

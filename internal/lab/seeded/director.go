@@ -303,7 +303,7 @@ func (w *world) becalm() {
 func (w *world) whole() bool {
 	c := w.ledger.record
 	tip := w.truth.tips[c.Generation]
-	if w.ledger.ended || c.Deleting || c.Unproved != nil || c.Phase != fleet.Open || len(c.Members) != c.Spec.Members || len(tip.members) != c.Spec.Members || len(tip.members.Voters()) != c.Spec.Members {
+	if w.ledger.ended || c.Deleting || c.Hold != nil || c.Phase != fleet.Open || len(c.Members) != c.Spec.Members || len(tip.members) != c.Spec.Members || len(tip.members.Voters()) != c.Spec.Members {
 		return false
 	}
 	for _, m := range c.Members {

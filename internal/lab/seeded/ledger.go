@@ -80,7 +80,7 @@ func describe(c fleet.Cluster) string {
 	if c.Proposal != nil {
 		parts = append(parts, fmt.Sprintf("proposal %v", c.Proposal.Change))
 	}
-	if c.Unproved != nil {
+	if c.Hold != nil {
 		parts = append(parts, "unproved")
 	}
 	if c.Blocked != nil {

@@ -107,7 +107,7 @@ func (w *world) accept(look message.Assessment, req message.OverrideRequest) err
 func (w *world) accepted(read message.Assessment) {
 	given, told := w.ledger.record.Override, read.Block
 	b := given.Block
-	if read.Record.Unproved != nil && told.Source != "" && b.Source != "" {
+	if read.Record.Hold != nil && told.Source != "" && b.Source != "" {
 		return // its survivors may be serving, and the plan is to keep whatever they have
 	}
 	if given.Generation != read.Record.Generation || b.Source != told.Source || b.Guaranteed != told.Guaranteed || b.LostEntries != told.LostEntries {

@@ -249,7 +249,7 @@ func (w *world) prove() {
 	if !w.truth.forgetful || l.down > 0 || l.forgotten {
 		return
 	}
-	if w.corroborate(); l.ended || l.record.Unproved == nil {
+	if w.corroborate(); l.ended || l.record.Hold == nil {
 		return
 	}
 	found := w.survey(ledgerHost)
@@ -284,7 +284,7 @@ func (w *world) fetch(f restate.Finding) {
 // restated puts a record in the ledger that no decision led to.
 func (w *world) restated(c fleet.Cluster) {
 	l, t := &w.ledger, &w.truth
-	if was := l.record.Unproved; was == nil || c.Unproved == nil || was.Plan != c.Unproved.Plan {
+	if was := l.record.Hold; was == nil || c.Hold == nil || was.Plan != c.Hold.Plan {
 		t.progressed = w.now
 	}
 	l.record = c
@@ -294,9 +294,9 @@ func (w *world) restated(c fleet.Cluster) {
 	for _, m := range c.Members {
 		delete(t.givenUp, m.Volume) // the override that gave it up never opened
 	}
-	if c.Unproved != nil {
+	if c.Hold != nil {
 		w.count("restated as unproved")
-		w.log("  %s", c.Unproved.Why)
+		w.log("  %s", c.Hold.Why)
 		return
 	}
 	w.count("restated as " + string(c.Phase))
@@ -370,7 +370,7 @@ func (w *world) recruited(before, after fleet.Cluster) {
 
 // keptUnheld checks a decision that leaves the record to be acted on. One that was read before a release has lost its swap.
 func (w *world) keptUnheld(p *pass, d plan.Decision) {
-	if d.Record != nil || p.version != w.ledger.version || p.Cluster.Unproved != nil || p.Cluster.Deleting {
+	if d.Record != nil || p.version != w.ledger.version || p.Cluster.Hold != nil || p.Cluster.Deleting {
 		return
 	}
 	for _, on := range p.Cluster.InForce(p.Cluster.Generation) {
@@ -400,10 +400,10 @@ func (w *world) decidedUnawares(p *pass) {
 
 // stillUnproved checks that a rebuild blocks no cluster whose volumes are all as the system left them.
 func (w *world) stillUnproved() {
-	if c := w.ledger.record; c.Unproved != nil && w.truth.opened() != 0 && !slices.ContainsFunc(w.volumes, func(d *disk) bool {
+	if c := w.ledger.record; c.Hold != nil && w.truth.opened() != 0 && !slices.ContainsFunc(w.volumes, func(d *disk) bool {
 		return !d.deleted && (!d.own() || d.damage != intact || d.undone != nil)
 	}) {
-		w.breach("never blocked with every volume sound", "%s", c.Unproved.Why)
+		w.breach("never blocked with every volume sound", "%s", c.Hold.Why)
 	}
 }
 

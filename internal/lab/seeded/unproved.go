@@ -56,7 +56,7 @@ func undoSightedGeneration(w *world, leader *process) {
 			later := func(m fleet.MirrorTestimony) bool {
 				return m.Of.Generation() > closed && m.Disk != nil && m.Disk.Log.Last.Term > m.Of.Generation().FirstTerm()
 			}
-			if l := &w.ledger; w.calm != 0 || l.down > 0 || l.record.Unproved == nil || l.record.Override != nil || !slices.ContainsFunc(w.survey(ledgerHost).Mirrors, later) {
+			if l := &w.ledger; w.calm != 0 || l.down > 0 || l.record.Hold == nil || l.record.Override != nil || !slices.ContainsFunc(w.survey(ledgerHost).Mirrors, later) {
 				return
 			}
 			w.prove()

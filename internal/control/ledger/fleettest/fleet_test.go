@@ -281,7 +281,7 @@ func TestAnUnprovedClusterWaitsForItsVolumes(t *testing.T) {
 		require.Equal(t, 3, p.run(nil, "ledger", "rebuild", "--accept-data-loss", "--reason", "op0 is silent"))
 		require.Equal(t, []fleet.ClusterName{"lost"}, p.rebuild("--confirm-stopped").Unproved)
 	}), drill.Step{Do: drill.AwaitBlocked, Group: "lost"}, by(t, func(p person) {
-		require.NotNil(t, p.record("lost").Unproved)
+		require.NotNil(t, p.record("lost").Hold)
 		p.kill(sim.Keep, "z0")
 	}))
 }

@@ -17,8 +17,8 @@ func TestAnOpeningThatOnlyTheStoreKnowsOfProvesNothingWhileTheOldVotersAreUnread
 	record.Losses = fleet.Losses{{Opened: 1, Override: 2, Voters: []fleet.VolumeID{vol(1), vol(4), vol(5)}}}
 	record.Retired = []fleet.Retired{{Volume: vol(4), Keep: true}, {Volume: vol(5), Keep: true}}
 	found := Findings{Volumes: append(whole(2, 3), unread(4), unread(5)), Stored: []Stored{{UID: uid, Copy: copyOf(record)}}}
-	require.NotNil(t, with(nameOnly, found).Unproved)
-	require.NotNil(t, lookAgain(with(nameOnly, found), found).Unproved, "the rebuilt record is no witness")
+	require.NotNil(t, with(nameOnly, found).Hold)
+	require.NotNil(t, lookAgain(with(nameOnly, found), found).Hold, "the rebuilt record is no witness")
 
 	found.Volumes[0] = noted(found.Volumes[0], record)
 	require.Equal(t, fleet.Open, with(nameOnly, found).Phase, "a volume has seen it open")
@@ -46,15 +46,15 @@ func TestARebuildTakesNoLapsedOverrideForOpened(t *testing.T) {
 	onlyMirror.Volumes, onlyMirror.Mirrors = onlyMirror.Volumes[:1], []fleet.MirrorTestimony{mirror}
 	for name, found := range map[string]Findings{"a majority is back": told(rewritten(2)), "a mirror is back": onlyMirror} {
 		blocked := with(nameOnly, found)
-		require.NotNil(t, blocked.Unproved, name)
-		require.Contains(t, blocked.Unproved.Why, "may have lapsed", name)
+		require.NotNil(t, blocked.Hold, name)
+		require.Contains(t, blocked.Hold.Why, "may have lapsed", name)
 		require.Equal(t, blocked, lookAgain(blocked, found), name)
 		found.Volumes[0] = noted(found.Volumes[0], opened)
-		require.Nil(t, lookAgain(blocked, found).Unproved, "%s, and a volume saw it open", name)
+		require.Nil(t, lookAgain(blocked, found).Hold, "%s, and a volume saw it open", name)
 	}
 
 	archived, alone := told(rewritten(2)), told(rewritten(2))
 	archived.Stored[0].Archived, alone.Volumes = 2, alone.Volumes[:1]
-	require.Nil(t, with(nameOnly, archived).Unproved, "it has served")
-	require.Nil(t, with(nameOnly, alone).Unproved, "it had nothing to give way to")
+	require.Nil(t, with(nameOnly, archived).Hold, "it has served")
+	require.Nil(t, with(nameOnly, alone).Hold, "it had nothing to give way to")
 }

@@ -10,9 +10,9 @@ import (
 func TestARebuildDoesNotGoOnBehindTheArchive(t *testing.T) {
 	found := Findings{Volumes: whole(1, 3), Stored: []Stored{{UID: uid, Archived: 2}}}
 	held := with(running(1, 3), found)
-	require.NotNil(t, held.Unproved)
-	require.Equal(t, held.Unproved.Plan, with(held, found).Unproved.Plan)
-	require.NotNil(t, with(held, Findings{Volumes: found.Volumes, StoreUnread: true}).Unproved)
+	require.NotNil(t, held.Hold)
+	require.Equal(t, held.Hold.Plan, with(held, found).Hold.Plan)
+	require.NotNil(t, with(held, Findings{Volumes: found.Volumes, StoreUnread: true}).Hold)
 	found.Volumes = whole(2, 3)
-	require.Nil(t, with(held, found).Unproved)
+	require.Nil(t, with(held, found).Hold)
 }

@@ -12,7 +12,7 @@ func TestARebuildKeepsAClusterBlockedBehindItsStore(t *testing.T) {
 	old := running(1, 3)
 	old.BlockBehindStore(fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: 900})
 	c := restated(old, whole(1, 3))
-	require.Equal(t, old.Unproved, c.Unproved)
+	require.Equal(t, old.Hold, c.Hold)
 	require.Equal(t, fleet.Closing, c.Phase)
 	require.Greater(t, c.NextGeneration(), fleet.Generation(fleet.RebuildLeap))
 }
@@ -54,7 +54,7 @@ func TestARebuildFromNothingFindsTheBlockInTheStore(t *testing.T) {
 	found := Findings{Volumes: whole(1, 3), Stored: []Stored{{UID: uid, Behind: map[fleet.Generation]fleet.Position{1: end}}}}
 	c := with(fleet.Cluster{}, found)
 	require.True(t, c.BehindStore())
-	require.Equal(t, end, c.Unproved.Reach)
+	require.Equal(t, end, c.Hold.Reach)
 	found.Volumes = whole(2, 3)
-	require.Nil(t, with(fleet.Cluster{}, found).Unproved, "a person has chosen since")
+	require.Nil(t, with(fleet.Cluster{}, found).Hold, "a person has chosen since")
 }

@@ -35,10 +35,10 @@ func TestTheStoresWordOfADeletionOnlyBlocksAClusterThatHasVolumes(t *testing.T) 
 			c := with(test.left, test.found)
 			require.Equal(t, uid, c.UID, "it was forgotten")
 			require.False(t, c.Deleting, "it is destroyed")
-			require.NotNil(t, c.Unproved, "it serves")
-			require.Contains(t, c.Unproved.Why, "requorum delete shop")
+			require.NotNil(t, c.Hold, "it serves")
+			require.Contains(t, c.Hold.Why, "requorum delete shop")
 			require.Len(t, c.Members, 3)
-			require.Equal(t, c.Unproved, with(c, test.found).Unproved, "a second look lifts nothing")
+			require.Equal(t, c.Hold, with(c, test.found).Hold, "a second look lifts nothing")
 			c.Deleting = true
 			require.True(t, with(c, test.found).Deleting, "a person's order stands")
 		})
@@ -51,7 +51,7 @@ func TestTheStoresWordOfADeletionOnlyBlocksAClusterThatHasVolumes(t *testing.T) 
 		found := Findings{Stored: []Stored{{UID: uid, Copy: &gaveUp}}, Volumes: whole(1, 3)}
 		require.Empty(t, with(nameOnly, found).UID)
 		found.Volumes[0].Copy = &fleet.RecordCopy{Fleet: "ours", Version: 2 * VersionsPerGeneration, Record: live.Record}
-		require.NotNil(t, with(nameOnly, found).Unproved)
+		require.NotNil(t, with(nameOnly, found).Hold)
 	})
 }
 
@@ -59,13 +59,13 @@ func TestMachinesRememberADeletionThatTheStoreDidNotTake(t *testing.T) {
 	order := fleet.DeletionOrder{DeletedCluster: fleet.DeletedCluster{Name: "shop", UID: uid}, Version: 90}
 	found := Findings{Volumes: whole(1, 3), Ordered: []fleet.DeletionOrder{order}}
 	blocked := with(running(1, 3), found)
-	require.Equal(t, fleet.Condemned, blocked.Unproved.Cause)
+	require.Equal(t, fleet.Condemned, blocked.Hold.Cause)
 	require.False(t, blocked.Deleting)
-	require.Equal(t, blocked.Unproved, lookAgain(blocked, found).Unproved)
+	require.Equal(t, blocked.Hold, lookAgain(blocked, found).Hold)
 
-	require.Nil(t, lookAgain(running(1, 3), found).Unproved, "a rebuilt ledger has kept it")
+	require.Nil(t, lookAgain(running(1, 3), found).Hold, "a rebuilt ledger has kept it")
 	found.Ordered[0].UID = "earlier"
-	require.Nil(t, with(running(1, 3), found).Unproved, "the order was for a namesake")
+	require.Nil(t, with(running(1, 3), found).Hold, "the order was for a namesake")
 }
 
 func TestARepeatedDeletionOwesOnlyWritesThatFollowTheStores(t *testing.T) {
@@ -75,9 +75,9 @@ func TestARepeatedDeletionOwesOnlyWritesThatFollowTheStores(t *testing.T) {
 	for end, owes := range map[fleet.Position]bool{{}: true, at(2, 200): true, at(2, 201): false} {
 		found := Findings{Volumes: whole(2, 3), Stored: []Stored{{UID: uid, Deleting: true, End: end}}}
 		c := with(running(2, 3), found)
-		require.Equal(t, fleet.Condemned, c.Unproved.Cause)
+		require.Equal(t, fleet.Condemned, c.Hold.Cause)
 		require.Equal(t, owes, c.MayHaveOwedLastWrites(), end)
-		require.Equal(t, c.Unproved, lookAgain(c, found).Unproved)
+		require.Equal(t, c.Hold, lookAgain(c, found).Hold)
 	}
 }
 

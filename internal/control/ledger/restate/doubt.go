@@ -12,10 +12,10 @@ import (
 const copiesToOpen = 2
 
 // doubt returns why the findings don't prove which generation is the truth, or nil if they do.
-func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
+func (r reading) doubt(storeShowsOverrides bool) *fleet.Hold {
 	missing := r.countMissing()
 	ruledOut := storeShowsOverrides && r.neverSealed()
-	b := &fleet.Block{Cause: fleet.OutOfReach, Missing: r.unread, Need: max(1, missing-copiesToOpen+1)}
+	b := &fleet.Hold{Cause: fleet.OutOfReach, Missing: r.unread, Need: max(1, missing-copiesToOpen+1)}
 	elsewhere := r.unlisted || r.contested
 	switch {
 	case r.contested:
@@ -88,7 +88,7 @@ func (r reading) doubt(storeShowsOverrides bool) *fleet.Block {
 // One that was a guess, or was made as an override began, may have come after that override's.
 func (f Findings) showsOverrides(uid fleet.ClusterUID) bool {
 	return !f.StoreUnread && slices.ContainsFunc(f.Stored, func(s Stored) bool {
-		return s.UID == uid && s.Copy != nil && s.Copy.Record.Unproved == nil && s.Copy.Record.Override == nil && !s.Copy.Record.AwaitsOverride()
+		return s.UID == uid && s.Copy != nil && s.Copy.Record.Hold == nil && s.Copy.Record.Override == nil && !s.Copy.Record.AwaitsOverride()
 	})
 }
 
@@ -112,13 +112,13 @@ func (r reading) planID(unread, lost []fleet.VolumeID) string {
 // taken its number. That stands while the store is away, even if the survey is a new leader's. The override can't open meanwhile.
 func (r reading) asAccepted(found Findings) reading {
 	if r.storeUnread && found.Version != 0 {
-		r.storeUnread, r.condemned = false, r.condemned || r.old.Unproved.Cause == fleet.Condemned
+		r.storeUnread, r.condemned = false, r.condemned || r.old.Hold.Kind() == fleet.HeldCondemned
 	}
 	return r
 }
 
 // onlyLostSince reports whether all that has changed since a doubt is that some of its unread volumes are lost.
-func (r reading) onlyLostSince(was fleet.Block) bool {
+func (r reading) onlyLostSince(was fleet.Hold) bool {
 	wasUnread := func(v fleet.VolumeID) bool { return slices.Contains(was.Missing, v) }
 	returned := slices.ContainsFunc(was.Missing, func(v fleet.VolumeID) bool { return !r.isMissing(v) })
 	unread := slices.Concat(was.Missing, slices.DeleteFunc(slices.Clone(r.unread), wasUnread))
@@ -169,7 +169,7 @@ func ShowsOld(now fleet.RecordCopy, found Findings) string {
 	for _, f := range found.Volumes {
 		why, uid, c := "", found.holder(f), now.Record
 		switch {
-		case uid == "" || c.Unproved != nil && !c.Held():
+		case uid == "" || c.Hold.Restated():
 		case uid == c.UID && f.Copy != nil && f.Copy.Record.UID == uid && f.Copy.Version > now.Version:
 			why = fmt.Sprintf("volume %s has a later record of its cluster", f.Where.ID)
 		case uid == c.UID:

@@ -51,8 +51,8 @@ func TestWhatIsMissingIsNotTakenForAbsent(t *testing.T) {
 	} {
 		t.Run(why, func(t *testing.T) {
 			held := with(nameOnly, found)
-			require.NotNil(t, held.Unproved)
-			require.Contains(t, held.Unproved.Why, why)
+			require.NotNil(t, held.Hold)
+			require.Contains(t, held.Hold.Why, why)
 			require.Equal(t, held, with(held, found), "a second look changes nothing")
 		})
 	}
@@ -66,7 +66,7 @@ func TestWhatIsMissingIsNotTakenForAbsent(t *testing.T) {
 		overridden.Members[i].Volume = vol(uint32(4 + i))
 	}
 	silent.Stored = []Stored{{UID: uid, Copy: copyOf(overridden)}}
-	require.NotNil(t, with(nameOnly, silent).Unproved)
+	require.NotNil(t, with(nameOnly, silent).Hold)
 }
 
 func TestVolumesThatWereLostAndReplacedLongAgoAreNoDoubt(t *testing.T) {
@@ -158,10 +158,10 @@ func TestARetiredCopyThatDiffersIsNotForgottenWhileItIsUnread(t *testing.T) {
 	disputed := running(1, 3)
 	disputed.Dispute, disputed.Retired = "shop.4 differs", []fleet.Retired{{Volume: vol(4), Member: idIn(1, 4), Differs: &fleet.Difference{At: 7}}}
 	held := restated(disputed, []Finding{holding(1, 1, 3), unread(2), unread(3), unread(4)})
-	require.Contains(t, held.Unproved.Missing, vol(4), "a lost decision may have chosen it")
+	require.Contains(t, held.Hold.Missing, vol(4), "a lost decision may have chosen it")
 	require.Nil(t, held.Member(vol(4)))
 
 	c := restated(held, append(whole(1, 3), holding(4, 1, 4)))
-	require.Nil(t, c.Unproved)
+	require.Nil(t, c.Hold)
 	require.Equal(t, &disputed.Retired[0], c.Dissenter(vol(4)))
 }

@@ -29,13 +29,13 @@ func TestARebuildDuringAGrowthByTwoBlocksNothing(t *testing.T) {
 		found.Mirrors = append(found.Mirrors, mirror)
 	}
 	held := with(old, Findings{Volumes: found.Volumes, StoreUnread: true})
-	require.NotNil(t, held.Unproved)
+	require.NotNil(t, held.Hold)
 	requireState(t, with(held, found), fleet.Open, 1, 1)
 }
 
 func TestTwoMissingVolumesAreNoDoubtOnlyIfTheStoreAndAMajorityRuleOutALaterGeneration(t *testing.T) {
 	was, unproved, overridden := running(1, 5), running(1, 5), running(2, 2)
-	unproved.Unproved = &fleet.Block{Plan: "u"}
+	unproved.Hold = &fleet.Hold{Plan: "u"}
 	overridden.Members[0].Volume, overridden.Members[1].Volume = vol(4), vol(5)
 	three := []Finding{holding(1, 1, 5), holding(2, 1, 5), holding(3, 1, 5), unread(4), unread(5)}
 	c := with(was, Findings{Volumes: three, Stored: storedAs(was)})
@@ -52,6 +52,6 @@ func TestTwoMissingVolumesAreNoDoubtOnlyIfTheStoreAndAMajorityRuleOutALaterGener
 		"the store has an override":           {Volumes: three, Stored: storedAs(overridden)},
 		"one of the majority has been sealed": {Volumes: append([]Finding{sealed(holding(1, 1, 5))}, three[1:]...), Stored: storedAs(was)},
 	} {
-		require.NotNil(t, with(was, found).Unproved, why)
+		require.NotNil(t, with(was, found).Hold, why)
 	}
 }

@@ -26,11 +26,11 @@ func provedLater(t *testing.T, old fleet.Cluster, first Finding, then []Finding)
 	t.Helper()
 	found := []Finding{first, unread(2), unread(3)}
 	held := restated(old, found)
-	require.NotNil(t, held.Unproved)
+	require.NotNil(t, held.Hold)
 	require.GreaterOrEqual(t, held.LeapPast, held.History)
 	require.Equal(t, held.LeapPast, restated(held, found).LeapPast, "a second look changes nothing")
 	c := restated(held, then)
-	require.Nil(t, c.Unproved)
+	require.Nil(t, c.Hold)
 	require.GreaterOrEqual(t, c.LeapPast, held.LeapPast)
 	return c
 }

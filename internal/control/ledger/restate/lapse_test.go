@@ -22,7 +22,7 @@ func TestALostGenerationThatReturnsAfterAnOverridesDecisionGoesOn(t *testing.T) 
 	returned := []Finding{noted(holding(2, 2, 3), running(2, 3)), holding(3, 2, 3)}
 
 	waiting := restated(lapsed, append([]Finding{holding(1, lapsed.Generation, 1)}, returned...))
-	require.NotNil(t, waiting.Unproved, "the override's source has yet to be put back")
+	require.NotNil(t, waiting.Hold, "the override's source has yet to be put back")
 	require.NotNil(t, waiting.Member(vol(1)))
 	require.True(t, waiting.LapsedInDoubt())
 
@@ -42,8 +42,8 @@ func TestALapsedOverrideIsOfferedAgainWhileAVolumeIsStillMissing(t *testing.T) {
 	lapsed := lapsedInDoubt()
 	found := []Finding{sealed(holding(1, 1, 3)), holding(2, 1, 3), unread(3)}
 	c := restated(lapsed, found)
-	require.NotEqual(t, lapsed.Unproved.Plan, c.Unproved.Plan)
-	require.Equal(t, []fleet.VolumeID{vol(3)}, c.Unproved.Missing)
+	require.NotEqual(t, lapsed.Hold.Plan, c.Hold.Plan)
+	require.Equal(t, []fleet.VolumeID{vol(3)}, c.Hold.Missing)
 	require.Equal(t, c, restated(c, found), "a second look changes nothing")
 }
 
@@ -51,7 +51,7 @@ func TestALapseOutlastsALaterOverrideThatIsHeld(t *testing.T) {
 	held := lapsedInDoubt()
 	void := held.Generation
 	held.Begin()
-	held.Hold("its source knows that generation 2 opened")
+	held.Contradict("its source knows that generation 2 opened")
 	c := restated(held, []Finding{holding(1, void, 1), noted(holding(2, 2, 3), running(2, 3)), holding(3, 2, 3)})
 	require.Equal(t, fleet.Generation(2), c.Opened)
 	require.True(t, c.WasSkipped(void))

@@ -73,7 +73,7 @@ func (r reading) recordMirrors(c *fleet.Cluster) {
 	for _, m := range c.Members {
 		for _, link := range r.noted[m.Volume].Waits {
 			state := fleet.Attaching
-			if c.Unproved == nil && r.outruns(link.ID, r.own[m.Volume]) {
+			if c.Hold == nil && r.outruns(link.ID, r.own[m.Volume]) {
 				state = fleet.InForce
 			}
 			add(fleet.Mirror{ID: link.ID, Of: r.own[m.Volume].Identity, Keeper: link.Keeper, State: state})

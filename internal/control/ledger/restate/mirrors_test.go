@@ -35,8 +35,8 @@ func TestAMirrorCanShowThatTheVolumesAreNotTheWholeStory(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			held := with(nameOnly, Findings{Volumes: tc.volumes, Mirrors: tc.mirrors})
-			require.NotNil(t, held.Unproved)
-			require.Contains(t, held.Unproved.Why, tc.why)
+			require.NotNil(t, held.Hold)
+			require.Contains(t, held.Hold.Why, tc.why)
 			for _, m := range tc.mirrors {
 				require.NotNil(t, held.Mirror(m.ID), "it may have writes that an override gives up")
 			}

@@ -136,7 +136,7 @@ func (r reading) succeeded() (stranger bool) {
 // disown leaves the volumes of the name's other clusters out of the record and of the findings, and notes the later ones.
 func (r *reading) disown(s succession, all *Findings) {
 	c, unseen := &r.old, s.unseen(r.old)
-	r.contested = len(unseen) > 0 || c.Unproved != nil && c.Unproved.Cause == fleet.Foreign
+	r.contested = len(unseen) > 0 || c.Hold.Kind() == fleet.HeldContested
 	c.Namesakes = slices.Concat(c.Namesakes, unseen)
 	c.Members = slices.DeleteFunc(c.Members, func(m fleet.Member) bool { return s.disowns(*c, m.Volume) })
 	c.Retired = slices.DeleteFunc(c.Retired, func(retired fleet.Retired) bool { return s.disowns(*c, retired.Volume) })
@@ -192,7 +192,7 @@ func (f Findings) newestRecord(left fleet.RecordCopy, uid fleet.ClusterUID) flee
 	c := newest.Record.Clone()
 	c.Pause = nil        // no copy is made when a pause ends
 	if c.BehindStore() { // which says nothing against the record
-		c.Unproved = nil
+		c.Hold = nil
 	}
 	if was := left.Record; was.UID == uid || was.UID == fleet.UnknownUID(f.Name) && mayHold(was, uid) {
 		if was.OwesLastWrites() && !c.Deleting {

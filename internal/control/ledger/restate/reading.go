@@ -155,7 +155,7 @@ func readWithout(void []fleet.Generation, left fleet.RecordCopy, all Findings, d
 
 // knownOpened is the last generation that a record knows to have opened. One that a rebuild made may only guess.
 func knownOpened(c fleet.Cluster) fleet.Generation {
-	if (c.Unproved == nil || c.Held()) && !c.Guessed {
+	if !c.Hold.Restated() && !c.Guessed {
 		return c.Opened
 	} else if n := len(c.Openings); n > 0 {
 		return c.Openings[n-1].Generation
@@ -196,7 +196,7 @@ func (f Findings) wasDeleted(v Finding, newest fleet.Cluster) bool {
 	}
 	// An unproved record has passed over numbers, and may have missed a volume that has one.
 	return v.Absent && v.Testimony == nil && done(newest) && slices.ContainsFunc(f.copies(), func(kept fleet.RecordCopy) bool {
-		return kept.Record.Unproved == nil && done(kept.Record)
+		return kept.Record.Hold == nil && done(kept.Record)
 	})
 }
 
@@ -252,7 +252,7 @@ func (r *reading) findGenerations() {
 
 // ruledOut reports whether a later record says that a generation above its Opened never did.
 func (r reading) ruledOut(g fleet.Generation) bool {
-	return g < r.old.Generation && r.old.Unproved == nil
+	return g < r.old.Generation && r.old.Hold == nil
 }
 
 // votesIn reports whether the disk's history has reached a membership of the generation. A source that

@@ -11,7 +11,7 @@ import (
 // The person gave those volumes up, so their end is no new evidence.
 func TestAnOverrideStandsWhenTheMachinesThatItGaveUpAreRemoved(t *testing.T) {
 	held := restated(nameOnly, []Finding{holding(1, 1, 3), unread(2), unread(3)})
-	held.Override = &fleet.Override{Plan: held.Unproved.Plan}
+	held.Override = &fleet.Override{Plan: held.Hold.Plan}
 	after := restated(held, []Finding{holding(1, 1, 3), destroyed(2), destroyed(3)})
 	require.Equal(t, held, after)
 	require.Equal(t, held, restated(held, []Finding{holding(1, 1, 3), destroyed(2), unread(3)}))

@@ -87,19 +87,19 @@ type Stored struct {
 
 // Record returns what the ledger should say of a cluster, or false if there is no such cluster. left is
 // what remains of its record, which may be any number of decisions behind, or zero. If the findings
-// don't prove the cluster's state, the result has Unproved set.
+// don't prove the cluster's state, the result has a hold.
 func Record(left fleet.RecordCopy, found Findings) (fleet.Cluster, bool) {
 	r := read(left, found)
 	c, exists := r.restate(found)
 	c = r.withLapse(c)
-	if end, behind := found.behindStore(left.Record, c); behind && c.Unproved == nil && !c.Deleting {
+	if end, behind := found.behindStore(left.Record, c); behind && c.Hold == nil && !c.Deleting {
 		c.BlockBehindStore(end)
-	} else if c.Unproved == nil && !c.Deleting && c.Dispute == "" && r.lacksStoresEnd() {
+	} else if c.Hold == nil && !c.Deleting && c.Dispute == "" && r.lacksStoresEnd() {
 		c.BlockBehindStore(r.end)
-	} else if c.Unproved != nil && c.Unproved.Cause == fleet.Condemned && !c.Deleting && (behind || r.lacksStoresEnd()) {
-		lacking := *c.Unproved // so that its deletion adds nothing to the store's history
+	} else if c.Hold.Kind() == fleet.HeldCondemned && !c.Deleting && (behind || r.lacksStoresEnd()) {
+		lacking := *c.Hold // so that its deletion adds nothing to the store's history
 		lacking.Reach = cmp.Or(end, r.end)
-		c.Unproved = &lacking
+		c.Hold = &lacking
 	}
 	return c, exists
 }
@@ -107,7 +107,7 @@ func Record(left fleet.RecordCopy, found Findings) (fleet.Cluster, bool) {
 // behindStore returns the entry that a cluster's last generation was blocked for lacking, by its old record or by the store.
 func (f Findings) behindStore(was, c fleet.Cluster) (end fleet.Position, behind bool) {
 	if was.BehindStore() && was.UID == c.UID && was.Opened == c.Opened {
-		return was.Unproved.Reach, true
+		return was.Hold.Reach, true
 	}
 	if i := slices.IndexFunc(f.Stored, func(s Stored) bool { return s.UID == c.UID }); i >= 0 {
 		end, behind = f.Stored[i].Behind[c.Opened]
@@ -116,7 +116,7 @@ func (f Findings) behindStore(was, c fleet.Cluster) (end fleet.Position, behind 
 }
 
 func (r reading) restate(found Findings) (fleet.Cluster, bool) {
-	untouched := len(r.found) == 0 && !r.stored && len(r.mirrors) == 0 && r.old.Opened == 0 && r.old.Unproved == nil
+	untouched := len(r.found) == 0 && !r.stored && len(r.mirrors) == 0 && r.old.Opened == 0 && r.old.Hold == nil
 	switch {
 	case r.old.Deleting:
 		return r.deletion(), true
@@ -124,9 +124,9 @@ func (r reading) restate(found Findings) (fleet.Cluster, bool) {
 		return r.old, r.old.UID != ""
 	}
 	doubt := r.doubt(found.showsOverrides(r.old.UID))
-	same := doubt != nil && r.old.Unproved != nil && doubt.Plan == r.old.Unproved.Plan
+	same := doubt != nil && r.old.Hold != nil && doubt.Plan == r.old.Hold.Plan
 	numbered := found.EarlierRebuilds.Above() <= r.old.Serial // or else the ledger that had the override may have used its number
-	if doubt != nil && r.old.Unproved != nil && r.old.Override != nil && numbered && (same || r.asAccepted(found).onlyLostSince(*r.old.Unproved)) {
+	if doubt != nil && r.old.Hold != nil && r.old.Override != nil && numbered && (same || r.asAccepted(found).onlyLostSince(*r.old.Hold)) {
 		r.old.Sighted = r.toRemember()
 		return r.old, true // the person accepted this very doubt, and the planner is carrying that out
 	}
@@ -145,10 +145,10 @@ func (f Findings) leaseBound(c fleet.Cluster) fleet.LeaseBound {
 
 // record keeps every volume that may matter. While there is a doubt, those that were not read are
 // members, so that an override or a deletion gives them up as it does any other.
-func (r reading) record(doubt *fleet.Block, earlier fleet.Rebuilds) fleet.Cluster {
+func (r reading) record(doubt *fleet.Hold, earlier fleet.Rebuilds) fleet.Cluster {
 	c := r.old
 	c.Generation, c.Opened, c.Members = r.newest, r.opened, nil
-	c.Proposal, c.Override, c.Blocked, c.Unproved, c.ClearedBy = nil, nil, doubt, doubt, 0
+	c.Proposal, c.Override, c.Blocked, c.Hold, c.ClearedBy = nil, nil, doubt.Block(), doubt, 0
 	c.Spec.Members, c.Lineage, c.VotersChanged, c.Guessed = r.size(), r.lineage(), 0, r.opened > r.knownOpened || r.newest > r.opened
 	// An origin that no certificate gave is worked out again, as more volumes are read.
 	decided := c.Origin.Source != "" && r.newest == r.old.Generation && (r.opened == r.old.Opened || r.opened == r.newest)
@@ -201,7 +201,7 @@ func (r reading) record(doubt *fleet.Block, earlier fleet.Rebuilds) fleet.Cluste
 // leap moves the record's counters past all that the lost decisions can have used. A second look at a
 // cluster that is still unproved moves them only for what is new.
 func (r reading) leap(c *fleet.Cluster, serial uint32) {
-	again := r.old.Unproved != nil && !r.old.Held()
+	again := r.old.Hold.Restated()
 	seen, revision := max(serial, uint32(r.newest), uint32(r.archived)), fleet.Revision(0)
 	if r.lapsed != nil {
 		seen = max(seen, r.lapsed.Serial)
@@ -233,7 +233,7 @@ func (r reading) leap(c *fleet.Cluster, serial uint32) {
 	unseen := fleet.Revision(c.SkipTo-min(c.SkipTo, r.opened)) * evidence.RevisionLeap
 	known := max(r.old.History, r.old.LeapPast)
 	c.History, c.LeapPast = r.historyNumber(), max(known, revision)
-	if c.Unproved != nil && (!again || revision > known || c.SkipTo > r.old.SkipTo) {
+	if c.Hold != nil && (!again || revision > known || c.SkipTo > r.old.SkipTo) {
 		c.LeapPast += unseen
 	}
 	// Release 2d3517c wrote no number, and left no copy of the record. Only the leap shows an override of its time.

@@ -66,7 +66,7 @@ func whole(g fleet.Generation, size uint32) (all []Finding) {
 
 func requireState(t *testing.T, c fleet.Cluster, phase fleet.Phase, generation, opened fleet.Generation) {
 	t.Helper()
-	require.Nil(t, c.Unproved)
+	require.Nil(t, c.Hold)
 	require.Equal(t, []any{phase, generation, opened}, []any{c.Phase, c.Generation, c.Opened})
 }
 
@@ -127,7 +127,7 @@ func TestAClusterThatMayHaveALaterGenerationStaysBlocked(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			held := restated(nameOnly, found)
-			require.NotNil(t, held.Unproved)
+			require.NotNil(t, held.Hold)
 			require.Equal(t, fleet.Closing, held.Phase)
 			require.Equal(t, held, restated(held, found), "a second look changes nothing")
 			requireState(t, restated(held, whole(2, 5)), fleet.Open, 2, 2)
@@ -140,7 +140,7 @@ func TestAnOverrideStandsOnlyWhileTheDoubtIsTheSame(t *testing.T) {
 	held := restated(nameOnly, found)
 	require.Len(t, held.Members, 5, "those that were not read are given up like any other")
 	require.Greater(t, held.LeapPast, fleet.Revision(100*evidence.RevisionLeap), "unseen overrides moved the revision too")
-	held.Override = &fleet.Override{Plan: held.Unproved.Plan}
+	held.Override = &fleet.Override{Plan: held.Hold.Plan}
 	require.Equal(t, held, restated(held, found))
 	require.Nil(t, restated(held, append(found, unread(10))).Override)
 }
@@ -162,7 +162,7 @@ func TestADeletedClusterDoesNotHideANamesakeWhoseVolumesAreUnread(t *testing.T) 
 	}
 	c := restated(old, found)
 	require.False(t, c.Deleting)
-	require.NotNil(t, c.Unproved)
+	require.NotNil(t, c.Hold)
 	require.Len(t, c.Members, 3)
 
 	c.Deleting = true

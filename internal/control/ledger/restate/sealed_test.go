@@ -11,9 +11,9 @@ import (
 func TestAnUnsealedMirrorDoesNotRuleOutARecoveryThatASealShows(t *testing.T) {
 	first, kept := mirrored(noted(holding(1, 1, 5), running(1, 5)))
 	found := Findings{Volumes: []Finding{first, holding(2, 1, 5), holding(3, 1, 5), holding(4, 1, 5), unread(5)}, Mirrors: []fleet.MirrorTestimony{kept}}
-	require.Nil(t, with(nameOnly, found).Unproved)
+	require.Nil(t, with(nameOnly, found).Hold)
 	found.Volumes[3] = sealed(found.Volumes[3])
-	require.NotNil(t, with(nameOnly, found).Unproved)
+	require.NotNil(t, with(nameOnly, found).Hold)
 }
 
 func TestARebuildLeapsPastAGenerationThatIsOnTheWrongVolume(t *testing.T) {

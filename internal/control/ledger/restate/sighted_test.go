@@ -31,13 +31,13 @@ func TestWhatASurveySawIsNotForgotten(t *testing.T) {
 		"a later commit":     {{Volumes: []Finding{a, b, c}, Mirrors: []fleet.MirrorTestimony{ahead}}, {Volumes: []Finding{a, b, c}}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.Nil(t, with(nameOnly, surveys[1]).Unproved, "the second survey alone shows nothing")
+			require.Nil(t, with(nameOnly, surveys[1]).Hold, "the second survey alone shows nothing")
 			held := with(with(nameOnly, surveys[0]), surveys[1])
-			require.NotNil(t, held.Unproved)
+			require.NotNil(t, held.Hold)
 			require.Equal(t, held, with(held, surveys[1]))
 
 			proved := restated(held, whole(2, 3))
-			require.Nil(t, proved.Unproved)
+			require.Nil(t, proved.Hold)
 			require.Zero(t, proved.Sighted)
 		})
 	}

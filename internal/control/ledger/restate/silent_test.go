@@ -16,19 +16,19 @@ func TestAVolumeOnAMachineThatNothingListsIsUnreadAndNotDestroyed(t *testing.T) 
 	}
 	found := Findings{Volumes: []Finding{noted(holding(1, 1, 3), record)}, Known: map[fleet.MachineID]bool{"m1": true}}
 	c := with(nameOnly, found)
-	require.Equal(t, fleet.OutOfReach, c.Unproved.Cause)
-	require.Equal(t, []fleet.VolumeID{vol(2), vol(3)}, c.Unproved.Missing)
+	require.Equal(t, fleet.OutOfReach, c.Hold.Cause)
+	require.Equal(t, []fleet.VolumeID{vol(2), vol(3)}, c.Hold.Missing)
 	require.EqualValues(t, "m3", c.Member(vol(3)).Machine)
 
 	found.Known["m2"], found.Known["m3"] = true, true
-	require.Equal(t, fleet.Empty, with(nameOnly, found).Unproved.Cause, "those machines have said what they have")
+	require.Equal(t, fleet.Empty, with(nameOnly, found).Hold.Cause, "those machines have said what they have")
 }
 
 func TestAClusterThatLeftOnlyItsArchiveIsBlockedUntilItsVolumesReturn(t *testing.T) {
 	found := Findings{Stored: []Stored{{UID: uid}}}
 	c := with(nameOnly, found)
 	require.Equal(t, uid, c.UID)
-	require.NotNil(t, c.Unproved)
+	require.NotNil(t, c.Hold)
 	require.Equal(t, c, with(c, found), "a second look changes nothing")
 
 	found.Volumes = whole(1, 3)
@@ -45,7 +45,7 @@ func TestAKeeperThatNothingListsIsASilentMachine(t *testing.T) {
 		found.Volumes = append(found.Volumes, f)
 	}
 	c := with(nameOnly, found)
-	require.NotNil(t, c.Unproved)
+	require.NotNil(t, c.Hold)
 	require.False(t, found.Complete())
 
 	found.Known["far"] = true
@@ -87,16 +87,16 @@ func TestMachinesThatNothingNamesMayHaveALaterGeneration(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			found := running()
 			c.change(&found)
-			require.Equal(t, c.blocked, with(nameOnly, found).Unproved != nil)
+			require.Equal(t, c.blocked, with(nameOnly, found).Hold != nil)
 		})
 	}
 
 	found := running()
 	found.StoreUnread = true
 	waiting := with(nameOnly, found)
-	require.Equal(t, fleet.StoreAway, waiting.Unproved.Cause)
+	require.Equal(t, fleet.StoreAway, waiting.Hold.Cause)
 	found.Version = 60
-	require.NotNil(t, with(nameOnly, found).Unproved, "its volumes returned after the rebuild")
-	require.NotNil(t, with(waiting, found).Unproved, "the machines in reach are on record again")
+	require.NotNil(t, with(nameOnly, found).Hold, "its volumes returned after the rebuild")
+	require.NotNil(t, with(waiting, found).Hold, "the machines in reach are on record again")
 	requireState(t, with(waiting, running()), fleet.Open, 1, 1)
 }

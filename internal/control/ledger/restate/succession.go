@@ -38,7 +38,7 @@ func (f Findings) claims(left fleet.RecordCopy) map[fleet.ClusterUID]claim {
 		}
 		claim := claims[c.UID]
 		claim.made = max(claim.made, int64(c.Made))
-		if (c.Unproved == nil || c.Held()) && !c.Deleting || len(c.Namesakes) > 0 {
+		if !c.Hold.Restated() && !c.Deleting || len(c.Namesakes) > 0 {
 			claim.served = max(claim.served, kept.Version)
 		}
 		claims[c.UID] = claim

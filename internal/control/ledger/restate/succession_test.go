@@ -53,7 +53,7 @@ func TestTheLaterOfTwoNamesakesHasTheName(t *testing.T) {
 		deleting.Record.Deleting, deleting.Version = true, 30
 		blocked.Record, _ = Record(first, among(old[:1], outOfReach(live)))
 		blocked.Version = rebuilt + 1
-		require.Contains(t, blocked.Record.Unproved.Why, "another cluster of this name, which may be the later one")
+		require.Contains(t, blocked.Record.Hold.Why, "another cluster of this name, which may be the later one")
 		for name, left := range map[string]fleet.RecordCopy{"none": {}, "old": first, "deleting": deleting, "blocked": blocked, "own": second} {
 			for _, remains := range [][]Finding{old, old[:1], slices.Concat(old[:1], outOfReach(old[1:]))} {
 				c, _ := Record(left, among(remains, live))
@@ -71,7 +71,7 @@ func TestTheLaterOfTwoNamesakesHasTheName(t *testing.T) {
 		onlyStored.Stored = []Stored{{UID: "second", Copy: &second}}
 		c, _ = Record(first, onlyStored)
 		require.Equal(t, second.Record.UID, c.UID)
-		require.NotNil(t, c.Unproved)
+		require.NotNil(t, c.Hold)
 		require.Empty(t, ShowsNamesake(second, among(old, live)))
 	}
 }
@@ -90,10 +90,10 @@ func TestAClusterThatServedInALaterOnesPlaceWaitsForAPerson(t *testing.T) {
 	require.Empty(t, ShowsOld(now, found))
 	require.NotEmpty(t, ShowsNamesake(now, found))
 
-	now.Record.Hold("a namesake")
+	now.Record.Contradict("a namesake")
 	now.Record, _ = Record(now, found)
 	require.Equal(t, fleet.ClusterUID("first"), now.Record.UID)
-	require.Contains(t, now.Record.Unproved.Why, "a later one of its name was made: [second]")
+	require.Contains(t, now.Record.Hold.Why, "a later one of its name was made: [second]")
 	requireSpares(t, now.Record, later)
 	for _, again := range []Findings{found, among(revived, outOfReach(later)), among(revived)} {
 		c, _ := Record(now, again)
@@ -110,7 +110,7 @@ func TestAClusterThatServedInALaterOnesPlaceWaitsForAPerson(t *testing.T) {
 	require.Equal(t, fleet.ClusterUID("second"), c.UID)
 	requireState(t, c, fleet.Open, 1, 1)
 
-	now.Record.Unproved = nil // by an override
+	now.Record.Hold = nil // by an override
 	require.Empty(t, ShowsNamesake(now, among(revived, later)))
 }
 
@@ -223,6 +223,6 @@ func TestAVolumeThatOnlyAnOldListHasIsNotWaitedFor(t *testing.T) {
 	requireState(t, c, fleet.Open, 1, 1)
 	require.Empty(t, c.Retired)
 	require.Len(t, Destroyed(fleet.RecordCopy{Record: c}, listing(true, 4, 5)), 2)
-	require.NotNil(t, with(nameOnly, listing(false, 4, 5)).Unproved, "their machines have not said so")
-	require.NotNil(t, with(nameOnly, listing(true, 6, 7)).Unproved, "their machines may have gone back")
+	require.NotNil(t, with(nameOnly, listing(false, 4, 5)).Hold, "their machines have not said so")
+	require.NotNil(t, with(nameOnly, listing(true, 6, 7)).Hold, "their machines may have gone back")
 }

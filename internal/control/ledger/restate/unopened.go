@@ -51,7 +51,7 @@ func (r reading) showsOpened(g fleet.Generation, history fleet.Revision, records
 	stored := r.archived >= g || r.storedHistory >= history || r.backup != nil && r.backup.Applied.Term.Generation() >= g
 	return stored || r.knownOpened >= g || slices.ContainsFunc(records, func(kept fleet.RecordCopy) bool {
 		c := kept.Record
-		return c.UID == r.old.UID && c.History >= history && !c.AwaitsOverride() && (c.Unproved == nil || c.Held())
+		return c.UID == r.old.UID && c.History >= history && !c.AwaitsOverride() && !c.Hold.Restated()
 	})
 }
 

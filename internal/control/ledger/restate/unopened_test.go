@@ -86,12 +86,12 @@ func TestAnOverrideThatTheStoreHasNotHeardOfLapses(t *testing.T) {
 
 			storeAway := Findings{Volumes: found.Volumes, StoreUnread: true}
 			blocked := withLater(c.left, storeAway)
-			require.NotNil(t, blocked.Unproved, "only the store can tell")
+			require.NotNil(t, blocked.Hold, "only the store can tell")
 			requireLapsed(t, withLater(blocked, found), c.last)
 
 			majorityAway := Findings{Volumes: append(c.volumes, unread(2), unread(3)), Stored: found.Stored}
 			blocked = withLater(c.left, majorityAway)
-			require.NotNil(t, blocked.Unproved)
+			require.NotNil(t, blocked.Hold)
 			found.Volumes[0] = survivor // it has been put back meanwhile
 			requireLapsed(t, withLater(blocked, found), c.last)
 		})
@@ -108,5 +108,5 @@ func TestAnOverrideThatMayHaveOpenedNeverLapses(t *testing.T) {
 		require.Empty(t, c.Lapsed, name)
 		require.EqualValues(t, 2, c.Opened, name)
 	}
-	require.NotNil(t, with(nameOnly, emptied).Unproved)
+	require.NotNil(t, with(nameOnly, emptied).Hold)
 }

@@ -45,6 +45,7 @@ func (p *planner) fillJoiners(quorum message.MemberState, class admission.Class)
 	first := slices.MaxFunc(waiting, func(a, b fleet.Member) int { return cmp.Compare(received(a), received(b)) })
 	for _, m := range waiting {
 		request, class := &message.FillRequest{Identity: p.Cluster.Identity(m), Sources: sources, Urgent: urgent && m.ID == first.ID}, class
+		request.AnyOrder = p.Policy.Version >= fleet.Version02
 		if request.Urgent {
 			class = min(class, admission.OneCopy)
 		} else if urgent && received(first) == 0 { // once the first has the source's turn, it passes its copy on

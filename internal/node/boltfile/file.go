@@ -43,12 +43,14 @@ type File struct {
 	OnPage func(id uint64, page []byte)
 	// OnNode, if set, is shown each node's pages together, and may end the walk.
 	OnNode func(pages []byte) error
+	// OnRead, if set, is told the size of each read before it is made, and may sleep to slow the walk down.
+	OnRead func(bytes int)
 	// ReadAhead is for walks that go to the end, of a file that may not be in memory.
 	ReadAhead bool
 
 	file *os.File
-	// pack is set in place of file if the state is Arriving.
-	pack *packer
+	// packer is set in place of file if the state is Arriving.
+	packer *packer
 	// used has a bit for each page. A tree reaches each once, and bbolt would free a shared one twice.
 	used []uint64
 	// window holds the pages from windowAt on.

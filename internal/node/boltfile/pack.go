@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// A database is copied as the nodes that a walk of it loads, in that order. The receiver makes the same walk over the
+// A database is copied as the nodes that a walk or a scan of it loads, in that order. The receiver makes the same walk over the
 // stream, and so checks each node once, as it arrives. It numbers them afresh, and writes them one after another.
 
 const (
@@ -36,7 +36,7 @@ func Arriving(s State, in io.Reader, out io.Writer, onPiece func(Piece)) (*File,
 		return nil, damaged("no database has %d pages of %d bytes", s.Pages, s.PageSize)
 	}
 	f := At(nil, s)
-	f.pack = &packer{in: in, out: out, next: headPages, roots: map[uint64]uint64{}, onPiece: onPiece}
+	f.packer = &packer{in: in, out: out, next: headPages, roots: map[uint64]uint64{}, onPiece: onPiece}
 	_, err := out.Write(make([]byte, headPages*s.PageSize))
 	return f, err
 }
@@ -49,7 +49,7 @@ func (f *File) arrive(id, count uint64) ([]byte, error) {
 	size := int(count) * int(f.PageSize)
 	if had := len(f.window); had < size {
 		f.window = slices.Grow(f.window, size-had)[:size]
-		if _, err := io.ReadFull(f.pack.in, f.window[had:]); err != nil {
+		if _, err := io.ReadFull(f.packer.in, f.window[had:]); err != nil {
 			return nil, err
 		}
 	}
@@ -59,24 +59,24 @@ func (f *File) arrive(id, count uint64) ([]byte, error) {
 
 // put writes a node of whole pages, and returns the first.
 func (f *File) put(n node) (id uint64, _ error) {
-	id = f.pack.next
-	f.pack.next += uint64(int64(len(n)) / f.PageSize)
+	id = f.packer.next
+	f.packer.next += uint64(int64(len(n)) / f.PageSize)
 	native.PutUint64(n, id)
-	_, err := f.pack.out.Write(n)
+	_, err := f.packer.out.Write(n)
 	return id, err
 }
 
 // Finish writes the list of buckets, all of which must have been walked. It returns what belongs at the file's start.
 func (f *File) Finish(buckets map[string]Bucket) (head []byte, _ error) {
-	f.pack.endPiece()
+	f.packer.endPiece()
 	top := make([]byte, pageHeadBytes+len(buckets)*elementBytes)
 	for i, name := range slices.Sorted(maps.Keys(buckets)) {
 		header := slices.Clone(buckets[name])
 		if root := native.Uint64(header); root != 0 {
-			if f.pack.roots[root] == 0 {
+			if f.packer.roots[root] == 0 {
 				return nil, damaged("the copy lacks its %q bucket", name)
 			}
-			native.PutUint64(header, f.pack.roots[root])
+			native.PutUint64(header, f.packer.roots[root])
 		}
 		element := node(top).element(i)
 		for field, value := range []int{bucketFlag, len(element), len(name), len(header)} {
@@ -91,7 +91,7 @@ func (f *File) Finish(buckets map[string]Bucket) (head []byte, _ error) {
 	native.PutUint16(top[10:], uint16(len(buckets)))
 	native.PutUint32(top[12:], uint32(overflow))
 	root, err := f.put(top)
-	return headOf(State{PageSize: f.PageSize, Root: root, Pages: f.pack.next}), err
+	return headOf(State{PageSize: f.PageSize, Root: root, Pages: f.packer.next}), err
 }
 
 func headOf(s State) []byte {

@@ -15,7 +15,7 @@ type Piece struct {
 }
 
 // LeavesStay says that nothing will overwrite the leaves from here on for as long as the pieces are read.
-func (f *File) LeavesStay() { f.pack.leavesStay = true }
+func (f *File) LeavesStay() { f.packer.leavesStay = true }
 
 // note takes a node that has arrived, before it is changed.
 func (p *packer) note(n node, pageSize int64) {

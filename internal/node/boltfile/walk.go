@@ -19,7 +19,8 @@ const (
 	// One read takes in siblings that lie at most maxGap pages apart, up to maxRun pages in all.
 	maxGap, maxRun = 4, 64
 
-	malformed = "the database has a malformed tree"
+	malformed  = "the database has a malformed tree"
+	disordered = "the database has keys out of order"
 )
 
 // Bucket is a bucket's header. Nil is a missing bucket, which reads as an empty one.
@@ -89,7 +90,7 @@ func (w walk) bucket(header Bucket) (err error) {
 		var packed uint64
 		packed, err = w.subtree(root, func() uint64 { return 1 }, maxDepth, nil, nil)
 		if packed != 0 {
-			w.pack.roots[root] = packed
+			w.packer.roots[root] = packed
 		}
 	}
 	if errors.Is(err, ErrEnough) {
@@ -104,7 +105,7 @@ func (w walk) subtree(id uint64, run func() uint64, depth int, low, high []byte)
 	if err == nil {
 		n, err = w.node(n, depth, low, high)
 	}
-	if err != nil || w.pack == nil || w.flags == bucketFlag { // Finish makes the list of buckets anew
+	if err != nil || w.packer == nil || w.flags == bucketFlag { // Finish makes the list of buckets anew
 		return 0, err
 	}
 	return w.put(n)
@@ -128,15 +129,11 @@ func (w walk) node(n node, depth int, low, high []byte) (node, error) {
 		if w.backward {
 			i = count - 1 - i
 		}
+		if !n.inOrder(i, low, high) {
+			return nil, damaged(disordered)
+		}
 		key, value := n.row(i)
-		next := high
-		if i+1 < count {
-			next, _ = n.row(i + 1)
-		}
-		if len(key) == 0 || bytes.Compare(key, low) < 0 || next != nil && bytes.Compare(key, next) >= 0 ||
-			high != nil && i+1 < count && bytes.Compare(key, high) >= 0 {
-			return nil, damaged("the database has keys out of order")
-		}
+		next := n.bound(i, high)
 		var err error
 		switch {
 		case !n.isBranch() && native.Uint32(n.element(i)) != w.flags:
@@ -180,7 +177,7 @@ func (f *File) load(id uint64, run func() uint64) (node, error) {
 	if err != nil {
 		return nil, err
 	}
-	count := 1 + uint64(native.Uint32(head[12:]))
+	count := node(head).pages()
 	if native.Uint64(head) != id || id+count > f.Pages || int64(count)*f.PageSize > maxNodeBytes {
 		return nil, damaged("page %d of the database is malformed", id)
 	}
@@ -198,8 +195,8 @@ func (f *File) load(id uint64, run func() uint64) (node, error) {
 		}
 		id++
 	}
-	if f.pack != nil {
-		f.pack.note(all, f.PageSize)
+	if f.packer != nil {
+		f.packer.note(all, f.PageSize)
 	}
 	if f.OnNode != nil {
 		err = f.OnNode(all)
@@ -208,13 +205,13 @@ func (f *File) load(id uint64, run func() uint64) (node, error) {
 }
 
 func (f *File) pages(id, count uint64, run func() uint64) ([]byte, error) {
-	if f.pack != nil {
+	if f.packer != nil {
 		return f.arrive(id, count)
 	}
 	size := uint64(f.PageSize)
 	if id < f.windowAt || (id+count-f.windowAt)*size > uint64(len(f.window)) {
-		n := int(min(max(count, run()), f.Pages-id) * size)
-		f.window, f.windowAt = slices.Grow(f.window[:0], n)[:n], id
+		f.window, f.windowAt = aligned(f.window, int64(min(max(count, run()), f.Pages-id)*size)), id
+		f.announce(f.window)
 		if _, err := f.file.ReadAt(f.window, int64(id*size)); err != nil {
 			f.window = nil
 			return nil, err
@@ -228,6 +225,7 @@ type node []byte
 
 func (n node) isBranch() bool       { return native.Uint16(n[8:]) == branchPage }
 func (n node) count() int           { return int(native.Uint16(n[10:])) }
+func (n node) pages() uint64        { return 1 + uint64(native.Uint32(n[12:])) }
 func (n node) element(i int) []byte { return n[pageHeadBytes+i*elementBytes:] }
 func (n node) child(i int) uint64   { return native.Uint64(n.element(i)[8:]) }
 
@@ -243,6 +241,32 @@ func (n node) wellFormed() bool {
 		}
 	}
 	return true
+}
+
+// bound is the key that an element's keys must be below, in a node whose own must be below high.
+func (n node) bound(i int, high []byte) []byte {
+	if i+1 == n.count() {
+		return high
+	}
+	next, _ := n.row(i + 1)
+	return next
+}
+
+// inOrder reports whether an element's key is at least low, and below both the next one and high. A nil high is no bound.
+func (n node) inOrder(i int, low, high []byte) bool {
+	key, _ := n.row(i)
+	next := n.bound(i, high)
+	return len(key) > 0 && bytes.Compare(key, low) >= 0 && (next == nil || bytes.Compare(key, next) < 0) && (high == nil || bytes.Compare(key, high) < 0)
+}
+
+// usedBytes is where its last key or value ends.
+func (n node) usedBytes() int64 {
+	used := int64(pageHeadBytes + n.count()*elementBytes)
+	for i := range n.count() {
+		_, _, end := n.offsets(i)
+		used = max(used, int64(pageHeadBytes+i*elementBytes)+end)
+	}
+	return used
 }
 
 // offsets count from the element's own start.

@@ -56,6 +56,11 @@ func split(row []byte) (f rowFields) {
 	return f
 }
 
+func (f rowFields) withoutValue(revision []byte) indexRow {
+	both := slices.Concat(revision, f.before, f.after)
+	return indexRow{both[:len(revision):len(revision)], both[len(revision):], split(both[len(revision):]).key}
+}
+
 // Index is etcd's index of some rows.
 type Index struct {
 	store mvcc.KV
@@ -64,6 +69,8 @@ type Index struct {
 	// of reports whether a database is the one whose rows these are.
 	of   func(backend.Backend) bool
 	used atomic.Bool
+	// spoilt is set if some rows were left out. The install then reads the database, as etcd would.
+	spoilt bool
 }
 
 // Used reports whether an install has taken the index over.
@@ -126,8 +133,7 @@ func gather(list func(add func(revision, value []byte)), batches chan<- []indexR
 	leased := map[string]indexRow{}
 	list(func(revision, value []byte) {
 		f := split(value)
-		both := slices.Concat(revision, f.before, f.after)
-		last = indexRow{both[:len(revision):len(revision)], both[len(revision):], split(both[len(revision):]).key}
+		last = f.withoutValue(revision)
 		if f.leased {
 			leased[string(f.key)] = last
 		} else {
@@ -160,7 +166,7 @@ func (x *Index) Offer(s *etcdserver.EtcdServer, of func(backend.Backend) bool) (
 
 // restore is the store's Restore, with this index if that fits.
 func (x *Index) restore(kv mvcc.WatchableKV, b backend.Backend) error {
-	if !x.of(b) {
+	if !x.of(b) || x.spoilt {
 		return kv.Restore(b)
 	}
 	rows := x.needed

@@ -172,5 +172,5 @@ func (m *member) hash(ctx context.Context, req api.HashRequest) (message.HashRep
 		return reply, err
 	}
 	// Old volumes are deleted on the strength of this, so the copy proves all of its rows.
-	return reply, m.node.sums.Backend().ScrubAtPace(ctx, paced.pass)
+	return reply, m.node.sums.Backend().ScrubAtPace(ctx, paced.pass, nil)
 }

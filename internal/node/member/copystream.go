@@ -34,6 +34,7 @@ type copyHeading struct {
 	// Message is Raft's, with the snapshot's entry and membership.
 	Message []byte
 	State   boltfile.State
+	Order   sums.Order
 }
 
 func rest(givesWay func() bool) {
@@ -120,9 +121,14 @@ func (m *member) unpackCopy(ctx context.Context, c *incoming, file *os.File, giv
 	})
 	var head []byte
 	pages := convey(ctx, func() {}, func(w io.Writer) (err error) {
-		c.index = etcdhooks.BuildIndex(m.node.EtcdServer, func(add func(revision, value []byte)) {
-			c.table, head, err = sums.Unpack(c.heading.State, nodes, w, add, c.arrival.add)
-		})
+		unpack := func(add func(revision, value []byte)) {
+			c.table, head, err = sums.Unpack(c.heading.State, c.heading.Order, nodes, w, add, c.arrival.add)
+		}
+		if order := c.heading.Order; order.OfFile() {
+			c.index = etcdhooks.BuildIndexUnordered(m.node.EtcdServer, int64(order.Swept), unpack)
+		} else {
+			c.index = etcdhooks.BuildIndex(m.node.EtcdServer, unpack)
+		}
 		if err != nil {
 			cancel()
 		}

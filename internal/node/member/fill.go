@@ -124,7 +124,7 @@ func (m *member) orderCopy(ctx context.Context, req message.FillRequest) (passed
 		if len(sources[i].URLs) == 0 {
 			continue
 		}
-		busyWith, err := sendCopy.Call(ctx, m.others.Client, peering.Address(sources[i]), copyRequest{peering.RefOf(self, sources[i].ID), self.Member, m.Address.Peer, req.Urgent})
+		busyWith, err := sendCopy.Call(ctx, m.others.Client, peering.Address(sources[i]), copyRequest{peering.RefOf(self, sources[i].ID), self.Member, m.Address.Peer, req.Urgent, req.AnyOrder})
 		switch {
 		case busyWith != nil:
 			failure = errSourcesBusy
@@ -189,7 +189,7 @@ func (m *member) installCopy(ctx context.Context, c *incoming, compare bool) err
 		return err
 	}
 	slog.Info("received a copy", "bytes", m.node.Backend().Size(), "transfer", c.took, "install", time.Since(began), "indexedMeanwhile", c.index.Used(),
-		"diskIdle", c.starved, "gaveWay", c.gaveWay)
+		"inFileOrder", c.heading.Order.OfFile(), "diskIdle", c.starved, "gaveWay", c.gaveWay)
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/member/peering"
+	"requorum/internal/node/sums"
 	"requorum/internal/node/threads"
 	"requorum/internal/node/turns"
 	"requorum/internal/wire/pki"
@@ -43,6 +44,8 @@ type copyRequest struct {
 	To      fleet.MemberID `json:"to"`
 	Address string         `json:"address"`
 	Urgent  bool           `json:"urgent,omitempty"`
+	// AnyOrder is as in message.FillRequest.
+	AnyOrder bool `json:"anyOrder,omitzero"`
 }
 
 // outgoing is a copy that is ready to be sent. end must be called.
@@ -52,13 +55,16 @@ type outgoing struct {
 	end     func(error)
 }
 
+// orderOfCopy is replaced by tests, which can't evict the pages that a member has mapped.
+var orderOfCopy = sums.Copy.BestOrder
+
 var errSourcesBusy = fleet.Refuse(fleet.Busy, "the machine of each source is sending another copy")
 
 func (m *member) sendCopy(ctx context.Context, req copyRequest) (busyWith *fleet.Peer, err error) {
 	if err := m.others.Expect(req.Ref); err != nil {
 		return nil, err
 	}
-	begin := func() (outgoing, error) { return m.node.committedSnapshot(ctx, req.To) }
+	begin := func() (outgoing, error) { return m.node.committedSnapshot(ctx, req.To, req.AnyOrder) }
 	if arriving := m.filling.arriving.Load(); arriving != nil {
 		begin = arriving.passOn
 	} else if !m.node.Voter() || !m.node.compared.Load() || m.node.Barred() {
@@ -108,7 +114,7 @@ func (m *member) upload(ctx context.Context, req copyRequest, made outgoing, tur
 
 // committedSnapshot has etcd make the snapshot that it would send a follower. The barrier after it shows that
 // the member is in touch with a majority, and has mistaken no entry for committed (rule 8).
-func (n *node) committedSnapshot(ctx context.Context, to fleet.MemberID) (outgoing, error) {
+func (n *node) committedSnapshot(ctx context.Context, to fleet.MemberID, anyOrder bool) (outgoing, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	order, made := &raftpb.Message{Type: raftpb.MsgSnap.Enum(), To: new(uint64(to))}, make(chan outgoing)
@@ -117,11 +123,15 @@ func (n *node) committedSnapshot(ctx context.Context, to fleet.MemberID) (outgoi
 		m.ReadCloser = http.NoBody
 		text, _ := proto.Marshal(m.Message) // it has no field that can fail
 		database := n.sums.Backend().Copy()
-		o := outgoing{copyHeading{Message: text, State: database.State()}, database.Send, func(err error) {
-			database.Close()
-			m.CloseWithError(err)
-		}}
 		go func() {
+			heading := copyHeading{Message: text, State: database.State()}
+			if anyOrder {
+				heading.Order = orderOfCopy(database)
+			}
+			o := outgoing{heading, func(w io.Writer) error { return database.Send(w, heading.Order) }, func(err error) {
+				database.Close()
+				m.CloseWithError(err)
+			}}
 			select {
 			case made <- o:
 			case <-ctx.Done():

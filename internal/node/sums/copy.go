@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/node/boltfile"
 )
 
@@ -18,16 +19,46 @@ func (b *Backend) Copy() Copy { return Copy{b.snapshot()} }
 // State is what Unpack must be told.
 func (c Copy) State() boltfile.State { return c.of.state }
 
+// Order says how the key rows of a copy come. The zero value is the order of their revisions, which is all that release 0.1 knows.
+type Order struct {
+	// Swept, unless zero, says that they come in the order of the source's file. It is a compaction that had ended there.
+	Swept fleet.Revision
+}
+
+// OfFile reports whether the rows come in the file's order.
+func (o Order) OfFile() bool { return o.Swept != 0 }
+
+// mostlyCached is the share of a file that must be in memory for a walk of its tree to keep up with a cloud disk.
+// The rest is read a page at a time, at a tenth of the speed.
+const mostlyCached = 0.9
+
+// BestOrder is that of the revisions where it costs nothing, since the joiner's file then lies in that order too.
+// It costs nothing in a file that is in memory, or in one whose pages no compaction has scattered.
+func (c Copy) BestOrder() Order {
+	if cached, err := c.of.file().Cached(); err == nil && cached >= mostlyCached {
+		return Order{}
+	}
+	return c.OrderOfFile()
+}
+
+// OrderOfFile is that of the revisions too, if no compaction has ended yet.
+func (c Copy) OrderOfFile() Order { return Order{c.of.swept} }
+
 // Send writes what Unpack reads.
-func (c Copy) Send(w io.Writer) error {
+func (c Copy) Send(w io.Writer, order Order) error {
 	f := c.of.file()
+	if order.OfFile() {
+		defer f.FromDisk()()
+	} else {
+		f.ReadAhead = true
+	}
 	f.OnNode = func(pages []byte) error {
 		if _, err := w.Write(pages); err != nil {
 			return errors.Join(err, context.Canceled) // which is no fault of the database
 		}
 		return nil
 	}
-	return c.of.prove(context.Background(), f)
+	return c.of.proveBy(context.Background(), f, func(s *scan) { s.inKeyOrder = !order.OfFile() })
 }
 
 // Close lets its pages be used again.
@@ -37,7 +68,7 @@ func (c Copy) Close() {
 
 // Unpack proves a copy while it arrives, shows each row of its key bucket, and writes its file to out. That is
 // whole once the head has been written over its start. The pieces are for passing the copy on.
-func Unpack(state boltfile.State, in io.Reader, out io.Writer, show func(revision, value []byte), piece func(boltfile.Piece)) (t *Table, head []byte, _ error) {
+func Unpack(state boltfile.State, order Order, in io.Reader, out io.Writer, show func(revision, value []byte), piece func(boltfile.Piece)) (t *Table, head []byte, _ error) {
 	f, err := boltfile.Arriving(state, in, out, piece)
 	if err != nil {
 		return nil, nil, err
@@ -46,7 +77,7 @@ func Unpack(state boltfile.State, in io.Reader, out io.Writer, show func(revisio
 	if err != nil {
 		return nil, nil, err
 	}
-	s.show = show
+	s.show, s.inKeyOrder = show, !order.OfFile()
 	f.LeavesStay() // an install changes no key
 	t, err = s.finish()
 	if err != nil {

@@ -14,11 +14,11 @@ import (
 	"requorum/internal/node/boltfile"
 )
 
-func (s *store) sendCopy() (boltfile.State, []byte) {
+func (s *store) sendCopy(order Order) (boltfile.State, []byte) {
 	c := s.backend.(*Backend).Copy()
 	defer c.Close()
 	var stream bytes.Buffer
-	require.NoError(s.t, c.Send(&stream))
+	require.NoError(s.t, c.Send(&stream, order))
 	return c.State(), stream.Bytes()
 }
 
@@ -40,26 +40,35 @@ func boltRows(t *testing.T, path string) (rows []string) {
 	return rows
 }
 
-func TestACopyHasEveryRowAndNoFreePage(t *testing.T) {
+// inEachOrder runs a test for a copy in the order of revisions, and for one in the file's.
+func inEachOrder(t *testing.T, test func(*testing.T, Order)) {
+	for name, order := range map[string]Order{"by revision": {}, "by page": {Swept: 1}} {
+		t.Run(name, func(t *testing.T) { test(t, order) })
+	}
+}
+
+func TestACopyHasEveryRowAndNoFreePage(t *testing.T) { inEachOrder(t, testACopyHasEveryRow) }
+
+func testACopyHasEveryRow(t *testing.T, order Order) {
 	for _, size := range [][2]int{{1, 10}, {40_000, 300}, {60, 100_000}} { // inline, three levels deep, and overflowing
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			from, to := newPath(t), filepath.Join(t.TempDir(), databaseName)
 			source := summed(t, from).fill(size[0], size[1]).fill(size[0], size[1])
 			<-source.compact(source.Rev())
-			state, stream := source.sendCopy()
+			state, stream := source.sendCopy(order)
 			used := source.backend.SizeInUse()
 			source.close()
 
 			var file, again, passedOn bytes.Buffer
 			var pieces []boltfile.Piece
 			shown := 0
-			table, head, err := Unpack(state, bytes.NewReader(stream), &file, func(_, _ []byte) { shown++ }, func(p boltfile.Piece) { pieces = append(pieces, p) })
+			table, head, err := Unpack(state, order, bytes.NewReader(stream), &file, func(_, _ []byte) { shown++ }, func(p boltfile.Piece) { pieces = append(pieces, p) })
 			require.NoError(t, err)
 			for _, p := range pieces {
 				again.Write(p.Bytes)
 				again.Write(file.Bytes()[p.At:][:p.Length])
 			}
-			_, _, err = Unpack(state, &again, &passedOn, func(_, _ []byte) {}, func(boltfile.Piece) {})
+			_, _, err = Unpack(state, order, &again, &passedOn, func(_, _ []byte) {}, func(boltfile.Piece) {})
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(file.Bytes(), passedOn.Bytes()))
 			copy(file.Bytes(), head)
@@ -78,12 +87,14 @@ func TestACopyHasEveryRowAndNoFreePage(t *testing.T) {
 	}
 }
 
-func TestACopyThatWasChangedOrCutOnItsWayIsRefused(t *testing.T) {
+func TestACopyThatWasChangedOrCutOnItsWayIsRefused(t *testing.T) { inEachOrder(t, testAChangedCopy) }
+
+func testAChangedCopy(t *testing.T, order Order) {
 	source := summed(t, newPath(t)).fill(2000, 100)
 	defer source.close()
-	state, stream := source.sendCopy()
+	state, stream := source.sendCopy(order)
 	unpack := func(stream []byte) error {
-		_, _, err := Unpack(state, bytes.NewReader(stream), io.Discard, func(_, _ []byte) {}, func(boltfile.Piece) {})
+		_, _, err := Unpack(state, order, bytes.NewReader(stream), io.Discard, func(_, _ []byte) {}, func(boltfile.Piece) {})
 		return err
 	}
 	for _, text := range []string{"value0001234", "text-lease.", ownName} {

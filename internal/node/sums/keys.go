@@ -41,6 +41,8 @@ type keyRow struct {
 	checksum checksum
 }
 
+const keyRowBytes = 16
+
 var afterAll = keyRow{revision: math.MaxInt64}
 
 // place reads a row's key, or a bound of a range, which may stop after the revision.
@@ -63,6 +65,8 @@ func keyRowOf(key, value []byte) keyRow {
 func (r keyRow) before(s keyRow) bool {
 	return r.revision < s.revision || r.revision == s.revision && r.part < s.part
 }
+
+func (r keyRow) compare(s keyRow) int { return r.place().Compare(s.place()) }
 
 // next is the first place after the row.
 func (r keyRow) next() keyRow { return keyRow{revision: r.revision, part: r.part + 1} }

@@ -20,6 +20,8 @@ type scan struct {
 	stored *digest
 	// show, if set, is given each row of the key bucket.
 	show func(key, value []byte)
+	// inKeyOrder has the key bucket read by a walk of its tree, and not in the file's order.
+	inKeyOrder bool
 }
 
 // demand is what a scan asks of a file's digest.
@@ -111,22 +113,25 @@ func (d *digest) expect(bucket string, found total) error {
 	return damaged("a row in the database's %q bucket does not match its checksum", bucket)
 }
 
-// keys reads and checks the key bucket. keep, if set, is given each row.
+// keys reads and checks the key bucket. keep, if set, is given each row, in no order.
 func (s *scan) keys(ctx context.Context, keep func(keyRow)) error {
 	const rowsPerLook = 1024
 	var found total
 	var last keyRow
-	err := s.file.Ascend(s.buckets[keyName], nil, func(key, value []byte) (err error) {
+	err := s.eachKeyRow(func(key, value []byte) (err error) {
 		if s.stored == nil { // all that can be checked is that it makes sense
 			_, _, err = ParseRow(key, value)
 		}
 		if found.Rows%rowsPerLook == 0 {
 			err = errors.Join(err, ctx.Err())
 		}
-		last = keyRowOf(key, value)
-		found.add(last.checksum)
+		row := keyRowOf(key, value)
+		found.add(row.checksum)
+		if last.before(row) {
+			last = row
+		}
 		if keep != nil {
-			keep(last)
+			keep(row)
 			s.table.noteSize(value)
 		}
 		if s.show != nil {
@@ -142,11 +147,26 @@ func (s *scan) keys(ctx context.Context, keep func(keyRow)) error {
 	return s.stored.expect(keyName, found)
 }
 
+func (s *scan) eachKeyRow(visit boltfile.Visitor) error {
+	if s.inKeyOrder {
+		return s.file.Ascend(s.buckets[keyName], nil, visit)
+	}
+	return s.file.Scan(s.buckets[keyName], visit)
+}
+
 // finish returns the whole table.
 func (s *scan) finish() (*Table, error) {
 	t := s.table
-	if err := s.keys(context.Background(), t.keys.append); err != nil {
+	var all []keyRow
+	if s.stored != nil { // no row takes up less of the file than it does here
+		all = make([]keyRow, 0, min(max(s.stored.Buckets[keyName].Rows, 0), s.file.Bytes()/keyRowBytes))
+	}
+	if err := s.keys(context.Background(), func(r keyRow) { all = append(all, r) }); err != nil {
 		return nil, err
+	}
+	slices.SortFunc(all, keyRow.compare)
+	for _, r := range all {
+		t.keys.append(r)
 	}
 	t.noteAccounts()
 	t.digest.History = (History{Since: t.digest.Applied})

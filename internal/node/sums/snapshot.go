@@ -25,7 +25,9 @@ type snapshot struct {
 	b *Backend
 	// applied is an entry that it must reach. An old root page gives a whole, earlier commit.
 	applied fleet.Index
-	state   boltfile.State
+	// swept is a compaction that has ended in it.
+	swept fleet.Revision
+	state boltfile.State
 	// meta has its first pages, which later commits do overwrite.
 	meta  []byte
 	pages *os.File
@@ -41,6 +43,7 @@ func (b *Backend) snapshot() snapshot {
 	if b.replaced.Load() {
 		return b.inUse().snapshot()
 	}
+	swept := b.Heading().Swept // first, so that the commit has all of its deletions
 	b.Backend.ForceCommit()
 	b.mu.RLock()
 	applied := b.digest.Applied
@@ -50,7 +53,7 @@ func (b *Backend) snapshot() snapshot {
 	size := int64(tx.DB().Info().PageSize)
 	meta := make(firstBytes, 0, boltfile.MetaPages*size)
 	_, _ = tx.WriteTo(&meta) // which stops once it is full, before anything is read
-	s := snapshot{b, applied, boltfile.State{PageSize: size, Root: uint64(tx.Cursor().Bucket().Root()), Pages: uint64(tx.Size() / size)}, meta, file, etcds.Close}
+	s := snapshot{b, applied, swept, boltfile.State{PageSize: size, Root: uint64(tx.Cursor().Bucket().Root()), Pages: uint64(tx.Size() / size)}, meta, file, etcds.Close}
 	if own, done, err := b.files.share(file); err == nil { // or else a defragmentation waits for it
 		end := etcdhooks.Unmap(etcds)
 		s.pages, s.end = own, func() error { defer done(); return end() }
@@ -73,29 +76,32 @@ func (f *firstBytes) Write(p []byte) (int, error) {
 func (s snapshot) Size() int64  { return s.state.Bytes() }
 func (s snapshot) Close() error { return s.end() }
 
-// Scrub checks every row, while reads and writes go on. It fails only if ctx ends.
-func (b *Backend) Scrub(ctx context.Context) error { return b.ScrubAtPace(ctx, func(int) {}) }
+// Scrub checks every row as the disk has it, while reads and writes go on. It fails only if ctx ends.
+func (b *Backend) Scrub(ctx context.Context) error { return b.ScrubAtPace(ctx, nil, nil) }
 
-// ScrubAtPace is Scrub, and tells pass of the bytes that it reads.
-func (b *Backend) ScrubAtPace(ctx context.Context, pass func(bytes int)) error {
+// ScrubAtPace is Scrub. It tells pace of the size of each read beforehand, and shows each key row, in no order. Either may be nil.
+func (b *Backend) ScrubAtPace(ctx context.Context, pace func(bytes int), show func(key, value []byte)) error {
 	s := b.snapshot()
 	f := s.file()
-	f.OnPage = func(_ uint64, page []byte) { pass(len(page)) }
-	return errors.Join(s.prove(ctx, f), s.Close())
+	defer f.FromDisk()()
+	f.OnRead = pace
+	return errors.Join(s.proveBy(ctx, f, func(found *scan) { found.show = show }), s.Close())
 }
 
-func (s snapshot) file() *boltfile.File {
-	f := boltfile.At(s.pages, s.state)
-	f.ReadAhead = true
-	return f
-}
+func (s snapshot) file() *boltfile.File { return boltfile.At(s.pages, s.state) }
 
 func (s snapshot) prove(ctx context.Context, f *boltfile.File) error {
+	return s.proveBy(ctx, f, func(*scan) {})
+}
+
+// proveBy lets its caller set the scan up before the keys are read.
+func (s snapshot) proveBy(ctx context.Context, f *boltfile.File, setUp func(*scan)) error {
 	found, err := beginScan(f, required)
 	if err == nil && found.stored.Applied < s.applied {
 		err = damaged("the database went back from entry %d to %d", s.applied, found.stored.Applied)
 	}
 	if err == nil {
+		setUp(found)
 		err = found.keys(ctx, nil)
 	}
 	if !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 )
 
@@ -21,7 +22,10 @@ func (s *site) admitsAll() {
 }
 
 func TestAHolderThatGoesBackLetsNoOldLedgerRun(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAHolderThatGoesBackLetsNoOldLedgerRun)
+}
+
+func testAHolderThatGoesBackLetsNoOldLedgerRun(t *testing.T) {
 	s := newSite(t, 3, 2)
 	old, err := os.ReadFile(s.holderFile(1))
 	require.NoError(t, err)
@@ -46,7 +50,10 @@ func TestAHolderThatGoesBackLetsNoOldLedgerRun(t *testing.T) {
 }
 
 func TestASiteThatRestartsWholeGoesOnAndCanThenLoseAZone(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testASiteThatRestartsWholeGoesOnAndCanThenLoseAZone)
+}
+
+func testASiteThatRestartsWholeGoesOnAndCanThenLoseAZone(t *testing.T) {
 	s := newSite(t, 3, 2)
 	a := s.put(0, "a")
 	s.stop(0, 1, 2)

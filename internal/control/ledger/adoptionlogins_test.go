@@ -8,10 +8,14 @@ import (
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 )
 
 func TestAnAdoptionsLoginsAreKeptWhereTheLastReleaseDoesNotRead(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnAdoptionsLoginsAreKeptWhereTheLastReleaseDoesNotRead)
+}
+
+func testAnAdoptionsLoginsAreKeptWhereTheLastReleaseDoesNotRead(t *testing.T) {
 	b := newHeldBed(t)
 	b.decide("a")
 	s, ctx := b.stores[0], t.Context()

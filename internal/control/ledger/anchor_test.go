@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 )
 
@@ -39,8 +40,7 @@ func (s *site) powerOn(zones ...int) {
 func TestASmallSiteGoesOnAfterItsZonesLosePowerInTurn(t *testing.T) {
 	t.Parallel()
 	for name, back := range map[string][]int{"the last returns": {0}, "the last and the first return": {0, 2}, "the last stays off": {1, 2}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			s := newSite(t, 3, 3)
 			s.powerOff(2)
 			s.anchors(0, place.InTakeovers)
@@ -52,12 +52,15 @@ func TestASmallSiteGoesOnAfterItsZonesLosePowerInTurn(t *testing.T) {
 			s.powerOn(back...)
 			s.has(back[0], a)
 			s.has(back[len(back)-1], s.put(back[0], "b"))
-		})
+		}))
 	}
 }
 
 func TestTheLastZonesOnlyMachineRestarts(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testTheLastZonesOnlyMachineRestarts)
+}
+
+func testTheLastZonesOnlyMachineRestarts(t *testing.T) {
 	s := newSite(t, 3, 2)
 	s.powerOff(1)
 	s.anchors(0, place.InWrites)
@@ -68,7 +71,10 @@ func TestTheLastZonesOnlyMachineRestarts(t *testing.T) {
 }
 
 func TestAZoneWhoseOperatorOutlivesItsMachinesBlocksNoTakeover(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAZoneWhoseOperatorOutlivesItsMachinesBlocksNoTakeover)
+}
+
+func testAZoneWhoseOperatorOutlivesItsMachinesBlocksNoTakeover(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(0, 1, 2)
 	for i := range s.configs {

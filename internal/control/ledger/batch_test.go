@@ -11,10 +11,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 )
 
 func TestOfSwapsThatRaceInBatchesExactlyOneWins(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testOfSwapsThatRaceInBatchesExactlyOneWins)
+}
+
+func testOfSwapsThatRaceInBatchesExactlyOneWins(t *testing.T) {
 	const clusters, rivals = 200, 6
 	b := running(t, 3)
 	var wins [clusters]atomic.Int64

@@ -6,10 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"requorum/internal/lab/bubble"
 )
 
 func TestOneOfTwoClaimsInABatchLeavesRoomForTheOther(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testOneOfTwoClaimsInABatchLeavesRoomForTheOther)
+}
+
+func testOneOfTwoClaimsInABatchLeavesRoomForTheOther(t *testing.T) {
 	s, _ := withBackups(t)
 	claim := roomClaim{3, time.Now().Add(time.Hour).UTC()}
 	other, err := encode(claim, "other")

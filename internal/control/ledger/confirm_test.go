@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -19,8 +18,10 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -100,7 +101,7 @@ func newHeldBed(t *testing.T) *heldBed {
 // serve returns a new address at which the machine answers.
 func (b *heldBed) serve(name string, m *machine) string {
 	mux := http.NewServeMux()
-	l, err := net.Listen("tcp", b.host+":0")
+	l, err := kernel.Listen(b.host + ":0")
 	require.NoError(b.t, err)
 	api.RaiseLedgerFloor.Handle(mux, m.raise)
 	go rpc.Serve(b.t.Context(), l, b.credentials(pki.Agent, name), mux) //nolint:errcheck // it ends with the test
@@ -175,7 +176,10 @@ func (b *heldBed) sendAway(away bool) {
 }
 
 func TestAnOldCopyStopsWithNoVolumeToShowIt(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnOldCopyStopsWithNoVolumeToShowIt)
+}
+
+func testAnOldCopyStopsWithNoVolumeToShowIt(t *testing.T) {
 	b := newHeldBed(t)
 	b.goBack()
 	b.holders[0].away.Store(true)
@@ -191,7 +195,10 @@ func TestAnOldCopyStopsWithNoVolumeToShowIt(t *testing.T) {
 }
 
 func TestAnOldCopyThatReachesNoMachineAnswersNothing(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnOldCopyThatReachesNoMachineAnswersNothing)
+}
+
+func testAnOldCopyThatReachesNoMachineAnswersNothing(t *testing.T) {
 	b := newHeldBed(t)
 	b.goBack()
 	b.sendAway(true)
@@ -224,7 +231,10 @@ func TestAnOldCopyThatReachesNoMachineAnswersNothing(t *testing.T) {
 }
 
 func TestRestartsARescueAndOneWrongMachineStopNoLedger(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testRestartsARescueAndOneWrongMachineStopNoLedger)
+}
+
+func testRestartsARescueAndOneWrongMachineStopNoLedger(t *testing.T) {
 	b := newHeldBed(t)
 	b.decide("a")
 	b.holders[0].mu.Lock()

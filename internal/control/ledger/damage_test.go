@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 )
 
 func TestEveryBitOfAManifestIsRightOrCalledDamaged(t *testing.T) {
@@ -46,7 +47,10 @@ func TestTheManifestOfTheFirstReleaseNeedsNoSum(t *testing.T) {
 
 // A flip that the check before a start lets pass must leave a replica that gives the same answers.
 func TestABitOfAnyStoredValueIsRightOrRefused(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testABitOfAnyStoredValueIsRightOrRefused)
+}
+
+func testABitOfAnyStoredValueIsRightOrRefused(t *testing.T) {
 	b := running(t, 1)
 	b.putMarked()
 	require.NoError(t, b.stores[0].UpdateSettings(t.Context(), func(s *fleet.Settings) { s.Drained = []fleet.MachineID{"z0r0m0"} }))
@@ -111,7 +115,10 @@ func (b *bed) blockManifest(i int) {
 }
 
 func TestAFullDiskWhileAReplicaReturnsIsNotTakenForAnOldOne(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAFullDiskWhileAReplicaReturnsIsNotTakenForAnOldOne)
+}
+
+func testAFullDiskWhileAReplicaReturnsIsNotTakenForAnOldOne(t *testing.T) {
 	b := running(t, 3)
 	b.put(0, "a")
 	b.stop(2, 0)

@@ -8,11 +8,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/etcddir"
 )
 
 func TestAReplicaWithAZeroedPageIsReplaced(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAReplicaWithAZeroedPageIsReplaced)
+}
+
+func testAReplicaWithAZeroedPageIsReplaced(t *testing.T) {
 	b := running(t, 3)
 	for i := range 40 { // so that the page is neither the first nor the last
 		if b.put(0, fmt.Sprint("filler", i)); i == 20 {

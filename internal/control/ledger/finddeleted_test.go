@@ -6,10 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 )
 
 func TestADeletedClusterIsFoundByItsLog(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testADeletedClusterIsFoundByItsLog)
+}
+
+func testADeletedClusterIsFoundByItsLog(t *testing.T) {
 	b := running(t, 1)
 	s, r := b.stores[0], b.put(0, "a")
 	find := func(uid fleet.ClusterUID) fleet.ClusterUID {

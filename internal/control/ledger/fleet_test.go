@@ -7,10 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 )
 
 func TestARescueLeavesAnotherFleetsDiskAlone(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARescueLeavesAnotherFleetsDiskAlone)
+}
+
+func testARescueLeavesAnotherFleetsDiskAlone(t *testing.T) {
 	mine, other := running(t, 3), running(t, 3)
 	mine.put(0, "a")
 	mine.stop(0, 1, 2)
@@ -46,7 +50,10 @@ func TestARescueLeavesAnotherFleetsDiskAlone(t *testing.T) {
 
 // Two fleets may have the same names and addresses, as a copy of production for trials does.
 func TestAReplicaDoesNotRunOnAnotherFleetsDisk(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAReplicaDoesNotRunOnAnotherFleetsDisk)
+}
+
+func testAReplicaDoesNotRunOnAnotherFleetsDisk(t *testing.T) {
 	mine, other := running(t, 1), running(t, 1)
 	other.put(0, "theirs")
 	mine.stop(0)

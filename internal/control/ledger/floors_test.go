@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 )
 
 const someMember fleet.FloorKey = 1<<32 | 1
@@ -30,7 +31,10 @@ func TestAPageIsReadWholeOrRefused(t *testing.T) {
 }
 
 func TestFloorsThatTheFirstReleaseStoredStillCount(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testFloorsThatTheFirstReleaseStoredStillCount)
+}
+
+func testFloorsThatTheFirstReleaseStoredStillCount(t *testing.T) {
 	s, ctx := running(t, 1).stores[0], t.Context()
 	_, _, err := s.write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(floorsKey("u"), []byte(`{"format":1,"data":{"4294967297":{"starts":5,"revision":1}}}`))}})
 	require.NoError(t, err)
@@ -41,7 +45,10 @@ func TestFloorsThatTheFirstReleaseStoredStillCount(t *testing.T) {
 }
 
 func TestAPageOfALaterFormatIsLeftAlone(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAPageOfALaterFormatIsLeftAlone)
+}
+
+func testAPageOfALaterFormatIsLeftAlone(t *testing.T) {
 	s, ctx := running(t, 1).stores[0], t.Context()
 	key, later := pagesOf("u")+string(s.replica.self), []byte{pageFormat + 1}
 	_, _, err := s.write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(key, later)}})
@@ -56,7 +63,10 @@ func TestAPageOfALaterFormatIsLeftAlone(t *testing.T) {
 }
 
 func TestAPageKeepsTheFloorsOfAnotherShareUntilTheirClusterIsDeleted(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAPageKeepsTheFloorsOfAnotherShareUntilTheirClusterIsDeleted)
+}
+
+func testAPageKeepsTheFloorsOfAnotherShareUntilTheirClusterIsDeleted(t *testing.T) {
 	b := running(t, 1)
 	s, ctx, r := b.stores[0], t.Context(), b.put(0, "a")
 	var neighbour fleet.ClusterUID
@@ -77,7 +87,10 @@ func TestAPageKeepsTheFloorsOfAnotherShareUntilTheirClusterIsDeleted(t *testing.
 }
 
 func TestASmallShareIsCheckpointedInOneWrite(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testASmallShareIsCheckpointedInOneWrite)
+}
+
+func testASmallShareIsCheckpointedInOneWrite(t *testing.T) {
 	s, news := running(t, 1).stores[0], page{}
 	for i := range 120 {
 		news[fleet.ClusterUID(fmt.Sprint(i))] = fleet.Floors{someMember: {Starts: 1}}

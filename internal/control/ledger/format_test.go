@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 )
 
 func TestAnOlderOperatorStandsAsideAndDropsNoField(t *testing.T) {
@@ -17,8 +18,7 @@ func TestAnOlderOperatorStandsAsideAndDropsNoField(t *testing.T) {
 		settingsKey:        `{"format":2,"data":{"later":1}}`,
 		floorsKey("uid-a"): `{"format":2,"data":{"4294967297":{"starts":1,"later":1}}}`,
 	} {
-		t.Run(key, func(t *testing.T) {
-			t.Parallel()
+		t.Run(key, bubble.Subtest(func(t *testing.T) {
 			b := running(t, 1)
 			s, ctx := b.stores[0], t.Context()
 			was := b.put(0, "a")
@@ -43,7 +43,7 @@ func TestAnOlderOperatorStandsAsideAndDropsNoField(t *testing.T) {
 			kvs, err := s.read(ctx, oneKey(key))
 			require.NoError(t, err, "its replica goes on voting")
 			require.Equal(t, later, string(kvs[0].Value))
-		})
+		}))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/pki"
 )
 
@@ -35,6 +36,9 @@ var (
 )
 
 func awaitRoom(t testing.TB) {
+	if bubble.Inside() {
+		return // its clock waits for it
+	}
 	if _, second := admitted.LoadOrStore(t, nil); !second {
 		room <- struct{}{}
 		t.Cleanup(func() { admitted.Delete(t); <-room })

@@ -11,6 +11,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 )
 
@@ -28,7 +29,10 @@ func (b *heldBed) remembering(v Version) (n int) {
 }
 
 func TestNobodyLearnsOfADecisionBeforeTwoMachinesDo(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testNobodyLearnsOfADecisionBeforeTwoMachinesDo)
+}
+
+func testNobodyLearnsOfADecisionBeforeTwoMachinesDo(t *testing.T) {
 	b := newHeldBed(t)
 	b.decide("a")
 	b.stop(0, 1, 2)
@@ -117,7 +121,10 @@ func (b *heldBed) loseWhatTheStoreHeard() {
 }
 
 func TestAnOldCopyIsNoticedThoughNoMachineInReachHeardOfWhatItLacks(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnOldCopyIsNoticedThoughNoMachineInReachHeardOfWhatItLacks)
+}
+
+func testAnOldCopyIsNoticedThoughNoMachineInReachHeardOfWhatItLacks(t *testing.T) {
 	b := newHeldBed(t)
 	b.restartWithStore(t)
 	b.loseWhatTheStoreHeard()
@@ -132,7 +139,10 @@ func TestAnOldCopyIsNoticedThoughNoMachineInReachHeardOfWhatItLacks(t *testing.T
 }
 
 func TestAStoreThatIsSlowStillStopsAnOldCopy(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAStoreThatIsSlowStillStopsAnOldCopy)
+}
+
+func testAStoreThatIsSlowStillStopsAnOldCopy(t *testing.T) {
 	b := newHeldBed(t)
 	b.restartWithStore(t)
 	b.loseWhatTheStoreHeard()
@@ -145,7 +155,10 @@ func TestAStoreThatIsSlowStillStopsAnOldCopy(t *testing.T) {
 
 // Most zones vouch for the copy, and the two places that know better are away.
 func TestAnOldCopyWaitsForAStoreThatIsLate(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnOldCopyWaitsForAStoreThatIsLate)
+}
+
+func testAnOldCopyWaitsForAStoreThatIsLate(t *testing.T) {
 	b := newHeldBed(t)
 	dir := b.restartWithStore(t)
 	b.loseWhatTheStoreHeard()
@@ -158,7 +171,10 @@ func TestAnOldCopyWaitsForAStoreThatIsLate(t *testing.T) {
 }
 
 func TestADecisionThatNeitherMachineNorStoreHearsOfTakesNoEffect(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testADecisionThatNeitherMachineNorStoreHearsOfTakesNoEffect)
+}
+
+func testADecisionThatNeitherMachineNorStoreHearsOfTakesNoEffect(t *testing.T) {
 	b := newHeldBed(t)
 	dir := b.restartWithStore(t)
 	b.ready(0, 1, 2)

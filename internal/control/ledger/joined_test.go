@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -14,8 +13,10 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
+	"requorum/internal/lab/bubble"
 	simstore "requorum/internal/lab/sim/store"
 	"requorum/internal/node/backup"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -38,7 +39,10 @@ func (s *site) rebuildAt0(others int) Rebuilt {
 }
 
 func TestARebuiltLedgerOutlivesItsOperatorAsSoonAsTheRebuildReturns(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARebuiltLedgerOutlivesItsOperatorAsSoonAsTheRebuildReturns)
+}
+
+func testARebuiltLedgerOutlivesItsOperatorAsSoonAsTheRebuildReturns(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.loseEveryDisk()
 	for i := range s.configs {
@@ -53,7 +57,10 @@ func TestARebuiltLedgerOutlivesItsOperatorAsSoonAsTheRebuildReturns(t *testing.T
 }
 
 func TestARebuildNamesTheOperatorsThatAreAway(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARebuildNamesTheOperatorsThatAreAway)
+}
+
+func testARebuildNamesTheOperatorsThatAreAway(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.loseEveryDisk()
 	s.start(0)
@@ -65,8 +72,7 @@ func TestTheStoreIsAmongARebuiltLedgersFirstPlaces(t *testing.T) {
 	t.Parallel()
 	const forMachines = 3 * time.Second
 	for name, delay := range map[string]time.Duration{"a prompt store": 0, "one that is slower than a machine may be": forMachines + time.Second} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			s := newSite(t, 3, 3)
 			s.loseEveryDisk()
 			s.configs[0].Backups, s.configs[0].holderTimeout, s.configs[0].storeTimeout = s.withSlowFirstFloor(delay), forMachines, patience
@@ -80,7 +86,7 @@ func TestTheStoreIsAmongARebuiltLedgersFirstPlaces(t *testing.T) {
 				return found
 			}, patience, 10*time.Millisecond)
 			require.True(t, first.Now.Has(place.TheStore), first.Now)
-		})
+		}))
 	}
 }
 
@@ -88,7 +94,7 @@ func TestTheStoreIsAmongARebuiltLedgersFirstPlaces(t *testing.T) {
 func (s *site) withSlowFirstFloor(delay time.Duration) *backup.Store {
 	files, err := simstore.Handler(s.store)
 	require.NoError(s.t, err)
-	l, err := net.Listen("tcp", s.host+":0")
+	l, err := kernel.Listen(s.host + ":0")
 	require.NoError(s.t, err)
 	wait := sync.OnceFunc(func() { time.Sleep(delay) })
 	go rpc.Serve(s.t.Context(), l, s.credentials(pki.Platform, "store"), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { //nolint:errcheck // it ends with the test

@@ -9,18 +9,25 @@ import (
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/pki"
 )
 
 func TestALostFleetThatARebuildCouldNotReadIsRecalledLater(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testALostFleetThatARebuildCouldNotReadIsRecalledLater)
+}
+
+func testALostFleetThatARebuildCouldNotReadIsRecalledLater(t *testing.T) {
 	recallsLostFleet(t, func(s *Store) error { return s.ShareLostFleet(t.Context()) })
 }
 
 // A member that joined first would refuse its clients.
 func TestALostFleetIsRecalledBeforeAnyClusterGoesOn(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testALostFleetIsRecalledBeforeAnyClusterGoesOn)
+}
+
+func testALostFleetIsRecalledBeforeAnyClusterGoesOn(t *testing.T) {
 	recallsLostFleet(t, func(s *Store) error {
 		_, _, err := s.prove(t.Context(), []fleet.ClusterName{"shop"}, restate.Survey{})
 		return err

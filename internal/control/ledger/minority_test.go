@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 )
 
 func TestACopyFromJustAfterATakeoverStopsOnlyItself(t *testing.T) {
@@ -27,8 +28,7 @@ func TestACopyFromJustAfterATakeoverStopsOnlyItself(t *testing.T) {
 			s.start(1, 2)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			s := newSite(t, 3, 3)
 			var restore func()
 			var a Record
@@ -54,13 +54,16 @@ func TestACopyFromJustAfterATakeoverStopsOnlyItself(t *testing.T) {
 			first(s)
 			s.whole()
 			s.has(0, a)
-		})
+		}))
 	}
 }
 
 // op2 runs with op0 unchecked, and op0 has heard from its successor.
 func TestAReplicaThatHearsOfItsSuccessorStopsOnlyItself(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAReplicaThatHearsOfItsSuccessorStopsOnlyItself)
+}
+
+func testAReplicaThatHearsOfItsSuccessorStopsOnlyItself(t *testing.T) {
 	b := running(t, 3)
 	b.stop(0, 2)
 	b.start(2)
@@ -77,7 +80,10 @@ func TestAReplicaThatHearsOfItsSuccessorStopsOnlyItself(t *testing.T) {
 }
 
 func TestALedgerThatWasRebuiltWithAnOperatorAwayIsTakenOver(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testALedgerThatWasRebuiltWithAnOperatorAwayIsTakenOver)
+}
+
+func testALedgerThatWasRebuiltWithAnOperatorAwayIsTakenOver(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(0, 1, 2)
 	s.wipe(0, 1, 2)

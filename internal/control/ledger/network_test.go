@@ -14,7 +14,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"golang.org/x/sys/unix"
 
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/walfile"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/rpc"
 )
 
@@ -71,12 +73,12 @@ func (b *bed) behind(replica int, delay *atomic.Int64) {
 	b.start(replica)
 	r := b.stores[replica].replica
 	_, port, _ := net.SplitHostPort(r.peers[r.self])
-	l, err := net.Listen("tcp", r.peers[r.self])
+	l, err := kernel.Listen(r.peers[r.self])
 	require.NoError(b.t, err)
 	b.t.Cleanup(func() { _ = l.Close() })
 	go func() {
 		for in, err := l.Accept(); err == nil; in, err = l.Accept() {
-			out, err := net.Dial("tcp", net.JoinHostPort(c.Bind, port))
+			out, err := kernel.Dial(b.t.Context(), net.JoinHostPort(c.Bind, port))
 			if err != nil {
 				_ = in.Close()
 				continue
@@ -112,7 +114,10 @@ func passLate(from io.Reader, to io.WriteCloser, delay *atomic.Int64) {
 }
 
 func TestAReplicaThatIsTooFarForAnElectionGetsNoVote(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAReplicaThatIsTooFarForAnElectionGetsNoVote)
+}
+
+func testAReplicaThatIsTooFarForAnElectionGetsNoVote(t *testing.T) {
 	b := running(t, 3)
 	b.stop(0, 1, 2)
 	_, err := Rescue(b.dirs(0, 1), "")

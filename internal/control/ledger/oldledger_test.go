@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -30,7 +31,10 @@ func (s *site) stopsBecause(replica int, why string) {
 
 // The rebuilt ledger has reached only the store, and has too few places to write a chain there.
 func TestNoTakeoverRevivesALedgerThatWasRebuilt(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testNoTakeoverRevivesALedgerThatWasRebuilt)
+}
+
+func testNoTakeoverRevivesALedgerThatWasRebuilt(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(0, 1, 2)
 	for i := range s.away {
@@ -51,7 +55,10 @@ func TestNoTakeoverRevivesALedgerThatWasRebuilt(t *testing.T) {
 
 // The holders have a history that ends at the survivor's last term and index, and has another start.
 func TestNoTakeoverGoesOnFromACopyThatForked(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testNoTakeoverGoesOnFromACopyThatForked)
+}
+
+func testNoTakeoverGoesOnFromACopyThatForked(t *testing.T) {
 	s := newSite(t, 3, 3)
 	survivor := s.stores[0]
 	s.stop(0, 1, 2)
@@ -75,7 +82,10 @@ func TestNoTakeoverGoesOnFromACopyThatForked(t *testing.T) {
 }
 
 func TestAnAnswerWaitsForTheHoldersThoughItsRunHasJustEnded(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnAnswerWaitsForTheHoldersThoughItsRunHasJustEnded)
+}
+
+func testAnAnswerWaitsForTheHoldersThoughItsRunHasJustEnded(t *testing.T) {
 	b := running(t, 1)
 	s := b.stores[0]
 	server := s.replica.open.Load()
@@ -85,7 +95,10 @@ func TestAnAnswerWaitsForTheHoldersThoughItsRunHasJustEnded(t *testing.T) {
 }
 
 func TestARescueAfterATakeoverGoesOnFromTheDeadSurvivorsWrites(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARescueAfterATakeoverGoesOnFromTheDeadSurvivorsWrites)
+}
+
+func testARescueAfterATakeoverGoesOnFromTheDeadSurvivorsWrites(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(1, 2)
 	s.has(0)
@@ -102,7 +115,10 @@ func TestARescueAfterATakeoverGoesOnFromTheDeadSurvivorsWrites(t *testing.T) {
 
 // A ledger that starts full is in this state from when it has made room until its next beat.
 func TestARunWritesNothingBeforeItsStart(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARunWritesNothingBeforeItsStart)
+}
+
+func testARunWritesNothingBeforeItsStart(t *testing.T) {
 	b := running(t, 1)
 	b.stores[0].onRecord.Store(nil)
 	require.NoError(t, b.stores[0].Sync(t.Context()))

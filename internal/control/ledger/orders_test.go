@@ -11,6 +11,7 @@ import (
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 )
 
 func pauseFleet(s *fleet.Settings) (bool, error) {
@@ -26,7 +27,10 @@ func (b *heldBed) draw() fleet.Order {
 }
 
 func TestATicketFromBeforeARebuildChangesNothing(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testATicketFromBeforeARebuildChangesNothing)
+}
+
+func testATicketFromBeforeARebuildChangesNothing(t *testing.T) {
 	b := newHeldBed(t)
 	b.decide("a")
 	late := b.draw()
@@ -52,7 +56,10 @@ func TestATicketFromBeforeARebuildChangesNothing(t *testing.T) {
 }
 
 func TestARepeatedOrderIsNotAcknowledgedUntilTwoPlacesHoldTheFirst(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARepeatedOrderIsNotAcknowledgedUntilTwoPlacesHoldTheFirst)
+}
+
+func testARepeatedOrderIsNotAcknowledgedUntilTwoPlacesHoldTheFirst(t *testing.T) {
 	b := newHeldBed(t)
 	dir := b.restartWithStore(t)
 	b.ready(0, 1, 2)

@@ -8,13 +8,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"requorum/internal/lab/bubble"
 )
 
 func TestARescueByRootLeavesEachDirectoryToItsOwner(t *testing.T) {
+	bubble.Parallel(t, testARescueByRootLeavesEachDirectoryToItsOwner)
+}
+
+func testARescueByRootLeavesEachDirectoryToItsOwner(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("it needs root")
 	}
-	t.Parallel()
 	b := running(t, 3)
 	b.stop(0, 1, 2)
 	each := func(do func(path string, owner int)) {

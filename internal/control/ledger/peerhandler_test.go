@@ -7,10 +7,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"requorum/internal/lab/bubble"
 )
 
 func TestARequestThatMeetsAReplicasStopDoesNotPanic(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARequestThatMeetsAReplicasStopDoesNotPanic)
+}
+
+func testARequestThatMeetsAReplicasStopDoesNotPanic(t *testing.T) {
 	b := running(t, 1)
 	b.put(0, "a")
 	handler := b.stores[0].replica.state.Load().raft

@@ -12,10 +12,14 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/bubble"
 )
 
 func TestASiteThatRestartsWithOnePlaceAwayDecidesUnaided(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testASiteThatRestartsWithOnePlaceAwayDecidesUnaided)
+}
+
+func testASiteThatRestartsWithOnePlaceAwayDecidesUnaided(t *testing.T) {
 	b := newHeldBed(t)
 	dir := b.restartWithStore(t)
 	b.stop(0, 1, 2)
@@ -32,7 +36,10 @@ func TestASiteThatRestartsWithOnePlaceAwayDecidesUnaided(t *testing.T) {
 }
 
 func TestMachinesThatHaveLostTheirFloorsVouchForNoLedger(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testMachinesThatHaveLostTheirFloorsVouchForNoLedger)
+}
+
+func testMachinesThatHaveLostTheirFloorsVouchForNoLedger(t *testing.T) {
 	b := newHeldBed(t)
 	b.goBack()
 	for i := range 2 {
@@ -53,7 +60,10 @@ func TestMachinesThatHaveLostTheirFloorsVouchForNoLedger(t *testing.T) {
 
 // For a while one is at the address that is listed for another, as a pod may be.
 func TestAStartFindsItsHoldersAtNewAddresses(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAStartFindsItsHoldersAtNewAddresses)
+}
+
+func testAStartFindsItsHoldersAtNewAddresses(t *testing.T) {
 	b := newHeldBed(t)
 	b.decide("a")
 	b.stop(0, 1, 2)
@@ -75,7 +85,10 @@ func TestAStartFindsItsHoldersAtNewAddresses(t *testing.T) {
 }
 
 func TestAZoneThatIsRemovedIsNoLongerWaitedFor(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAZoneThatIsRemovedIsNoLongerWaitedFor)
+}
+
+func testAZoneThatIsRemovedIsNoLongerWaitedFor(t *testing.T) {
 	b := newHeldBed(t)
 	dir := b.restartWithStore(t)
 	b.holders[2].away.Store(true)
@@ -89,7 +102,10 @@ func TestAZoneThatIsRemovedIsNoLongerWaitedFor(t *testing.T) {
 }
 
 func TestAnOperatorOutsideTwoZonesIsAPlace(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnOperatorOutsideTwoZonesIsAPlace)
+}
+
+func testAnOperatorOutsideTwoZonesIsAPlace(t *testing.T) {
 	b := newHeldBed(t)
 	b.scheduler.change(func(all []scheduling.Machine) []scheduling.Machine { return all[:2] })
 	b.decide("a")
@@ -114,7 +130,10 @@ func TestAnOperatorOutsideTwoZonesIsAPlace(t *testing.T) {
 }
 
 func TestTheLastReleasesHoldersAreThePlacesAtAnUpgrade(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testTheLastReleasesHoldersAreThePlacesAtAnUpgrade)
+}
+
+func testTheLastReleasesHoldersAreThePlacesAtAnUpgrade(t *testing.T) {
 	b := newHeldBed(t)
 	b.decide("a")
 	machines, _ := b.scheduler.Machines(t.Context())
@@ -138,7 +157,10 @@ func TestTheLastReleasesHoldersAreThePlacesAtAnUpgrade(t *testing.T) {
 }
 
 func TestADrainHandsOverTheFloor(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testADrainHandsOverTheFloor)
+}
+
+func testADrainHandsOverTheFloor(t *testing.T) {
 	b := newHeldBed(t)
 	b.decide("a")
 	old := []fleet.MachineID{"m0", "m1", "m2"}

@@ -8,11 +8,15 @@ import (
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 )
 
 func TestARecordThatTurnsOutToBeANamesakesLeavesNoCertificates(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARecordThatTurnsOutToBeANamesakesLeavesNoCertificates)
+}
+
+func testARecordThatTurnsOutToBeANamesakesLeavesNoCertificates(t *testing.T) {
 	s, backups := withBackups(t)
 	old := newRecord("a")
 	old.Generation, old.Opened, old.Hold = 2, 2, &fleet.Hold{Why: "its volumes are out of reach"}
@@ -32,7 +36,10 @@ func TestARecordThatTurnsOutToBeANamesakesLeavesNoCertificates(t *testing.T) {
 }
 
 func TestARunningClusterIsBlockedWhenALaterNamesakeShows(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARunningClusterIsBlockedWhenALaterNamesakeShows)
+}
+
+func testARunningClusterIsBlockedWhenALaterNamesakeShows(t *testing.T) {
 	s, backups := withBackups(t)
 	revived := newRecord("a")
 	revived.Made, revived.Generation, revived.Opened = 1, 1, 1
@@ -51,7 +58,10 @@ func TestARunningClusterIsBlockedWhenALaterNamesakeShows(t *testing.T) {
 }
 
 func TestARecordGoesWhenALaterNamesakeShowsToHaveBeenDeletedToo(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARecordGoesWhenALaterNamesakeShowsToHaveBeenDeletedToo)
+}
+
+func testARecordGoesWhenALaterNamesakeShowsToHaveBeenDeletedToo(t *testing.T) {
 	s, backups := withBackups(t)
 	old := newRecord("a")
 	old.Made, old.Generation, old.Opened, old.Hold = 1, 1, 1, &fleet.Hold{Plan: "u", Why: "the store can't be read"}
@@ -70,7 +80,10 @@ func TestARecordGoesWhenALaterNamesakeShowsToHaveBeenDeletedToo(t *testing.T) {
 }
 
 func TestAVolumeThatAppearsIsLookedIntoThoughItsNameJustWas(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAVolumeThatAppearsIsLookedIntoThoughItsNameJustWas)
+}
+
+func testAVolumeThatAppearsIsLookedIntoThoughItsNameJustWas(t *testing.T) {
 	s := suspects{waiting: map[clue]bool{}, resting: map[clue]time.Time{}}
 	seen, fresh := clue{name: "a", stray: "a.1"}, clue{name: "a", stray: "a.2"}
 	s.add(seen)

@@ -10,12 +10,16 @@ import (
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
 func TestARebuildGivesWayToFresherDisksThatReturnDuringItsWait(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARebuildGivesWayToFresherDisksThatReturnDuringItsWait)
+}
+
+func testARebuildGivesWayToFresherDisksThatReturnDuringItsWait(t *testing.T) {
 	b, rebuild := rebuildable(t)
 	b.stop(0)
 	b.put(1, "missed-by-op0")
@@ -43,7 +47,10 @@ func TestARebuildGivesWayToFresherDisksThatReturnDuringItsWait(t *testing.T) {
 
 // Replicas that are sealed never examine their disks, so nothing has marked the damaged one.
 func TestARebuildPassesOverADamagedDiskThatWasNeverExamined(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARebuildPassesOverADamagedDiskThatWasNeverExamined)
+}
+
+func testARebuildPassesOverADamagedDiskThatWasNeverExamined(t *testing.T) {
 	b, rebuild := rebuildable(t)
 	b.putMarked()
 	b.stop(2, 1, 0)
@@ -81,7 +88,10 @@ func (l *lateScheduler) Volumes(context.Context) ([]scheduling.Volume, error) {
 }
 
 func TestARebuildVoidsTheOldLedgersCallsBeforeItCountsOnAVolume(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARebuildVoidsTheOldLedgersCallsBeforeItCountsOnAVolume)
+}
+
+func testARebuildVoidsTheOldLedgersCallsBeforeItCountsOnAVolume(t *testing.T) {
 	b, scheduler := newBed(t, 1), new(lateScheduler)
 	b.configs[0].Scheduler, b.configs[0].Lease = scheduler, time.Second
 	b.wipe(0)
@@ -119,7 +129,10 @@ func (h *heldScheduler) Volumes(ctx context.Context) ([]scheduling.Volume, error
 
 // The floors are of a ledger that was rebuilt in this minute, or by a clock that was ahead.
 func TestARebuildWithNoDiskBeginsAboveTheMachinesFloors(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARebuildWithNoDiskBeginsAboveTheMachinesFloors)
+}
+
+func testARebuildWithNoDiskBeginsAboveTheMachinesFloors(t *testing.T) {
 	b := newHeldBed(t)
 	b.decide("a")
 	b.stop(0, 1, 2)

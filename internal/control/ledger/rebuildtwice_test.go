@@ -10,25 +10,35 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 )
 
 // Both rebuilds begin from the same old disks, and no volume shows what was decided in between.
 func TestASecondRebuildUsesNoGenerationOfTheFirst(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testASecondRebuildUsesNoGenerationOfTheFirst)
+}
+
+func testASecondRebuildUsesNoGenerationOfTheFirst(t *testing.T) {
 	require.NoError(t, rebuildTwice(t, func(*site) {}))
 }
 
 // No machine that heard of the first rebuild is left, and the store took no floor from it.
 func TestASecondRebuildThatHearsNoFloorUsesNoGenerationOfTheFirst(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testASecondRebuildThatHearsNoFloorUsesNoGenerationOfTheFirst)
+}
+
+func testASecondRebuildThatHearsNoFloorUsesNoGenerationOfTheFirst(t *testing.T) {
 	require.NoError(t, rebuildTwice(t, (*site).loseEveryFloor))
 }
 
 // The second rebuild then reads exactly what the first did.
 func TestASecondRebuildOnAnEmptiedStoreUsesNoGenerationOfTheFirst(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testASecondRebuildOnAnEmptiedStoreUsesNoGenerationOfTheFirst)
+}
+
+func testASecondRebuildOnAnEmptiedStoreUsesNoGenerationOfTheFirst(t *testing.T) {
 	known.Bug{Name: "two-rebuilds-share-a-number", Symptom: "both rebuilds go on"}.Always(t, rebuildTwice(t, func(s *site) {
 		s.loseEveryFloor()
 		require.NoError(t, os.RemoveAll(filepath.Join(s.store, "~operators")))
@@ -87,7 +97,10 @@ func rebuildTwice(t *testing.T, between func(*site)) error {
 
 // No floor shows the epoch of a survivor that sealed the holders and got no further.
 func TestARebuildOutbidsTheSealsOfAnUnfinishedTakeover(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARebuildOutbidsTheSealsOfAnUnfinishedTakeover)
+}
+
+func testARebuildOutbidsTheSealsOfAnUnfinishedTakeover(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.loseEveryDisk()
 	for i := range s.holders {

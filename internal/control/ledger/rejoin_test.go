@@ -14,6 +14,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -134,8 +135,7 @@ func TestAReplicaWithABadDiskRejoinsUnderANewID(t *testing.T) {
 			b.start(1)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			b := running(t, 3)
 			stop := b.keepWriting(0)
 			b.stop(2)
@@ -152,12 +152,15 @@ func TestAReplicaWithABadDiskRejoinsUnderANewID(t *testing.T) {
 			b.put(2, "by-its-vote")
 			b.start(1)
 			b.holds(stop()...)
-		})
+		}))
 	}
 }
 
 func TestAnEmptyReplicaCatchesUpFromASnapshot(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnEmptyReplicaCatchesUpFromASnapshot)
+}
+
+func testAnEmptyReplicaCatchesUpFromASnapshot(t *testing.T) {
 	b := running(t, 5)
 	var wg sync.WaitGroup
 	for w := range 50 {
@@ -177,7 +180,10 @@ func TestAnEmptyReplicaCatchesUpFromASnapshot(t *testing.T) {
 }
 
 func TestRestartsKeepTheirMembers(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testRestartsKeepTheirMembers)
+}
+
+func testRestartsKeepTheirMembers(t *testing.T) {
 	b := running(t, 3)
 	b.put(0, "a")
 	b.heard(0, 1, 2)
@@ -197,7 +203,10 @@ func TestRestartsKeepTheirMembers(t *testing.T) {
 
 // With plain etcd op0 and op2 would elect a leader that lacks the write.
 func TestAnOldDiskMakesNoQuorumWhileAnotherReplicaIsDown(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnOldDiskMakesNoQuorumWhileAnotherReplicaIsDown)
+}
+
+func testAnOldDiskMakesNoQuorumWhileAnotherReplicaIsDown(t *testing.T) {
 	b := running(t, 3)
 	b.stop(0)
 	restore := b.copyOf(0)
@@ -218,7 +227,10 @@ func TestAnOldDiskMakesNoQuorumWhileAnotherReplicaIsDown(t *testing.T) {
 
 // op2 last saw op0 just as the copy has it, so only op1 knows better.
 func TestALedgerThatRanOnAnOldDiskStopsWhenTheWitnessReturns(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testALedgerThatRanOnAnOldDiskStopsWhenTheWitnessReturns)
+}
+
+func testALedgerThatRanOnAnOldDiskStopsWhenTheWitnessReturns(t *testing.T) {
 	b := running(t, 3)
 	b.stop(0, 2)
 	restore := b.copyOf(0)
@@ -238,7 +250,10 @@ func TestALedgerThatRanOnAnOldDiskStopsWhenTheWitnessReturns(t *testing.T) {
 }
 
 func TestAVolumeShowsThatAllReplicasAreOld(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAVolumeShowsThatAllReplicasAreOld)
+}
+
+func testAVolumeShowsThatAllReplicasAreOld(t *testing.T) {
 	b := running(t, 3)
 	r := newRecord("shop")
 	r.Generation, r.Serial = 2, 7
@@ -263,7 +278,10 @@ func TestAVolumeShowsThatAllReplicasAreOld(t *testing.T) {
 }
 
 func TestOneAgentsWordStopsOnlyItsCluster(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testOneAgentsWordStopsOnlyItsCluster)
+}
+
+func testOneAgentsWordStopsOnlyItsCluster(t *testing.T) {
 	b := running(t, 3)
 	r := b.put(0, "shop")
 	b.stores[1].Observe(fleet.Identity{UID: r.UID, Volume: "shop.1", Member: fleet.NewMemberID(3, 8)})
@@ -276,7 +294,10 @@ func TestOneAgentsWordStopsOnlyItsCluster(t *testing.T) {
 }
 
 func TestWipedDisksNeverBeginASecondLedger(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testWipedDisksNeverBeginASecondLedger)
+}
+
+func testWipedDisksNeverBeginASecondLedger(t *testing.T) {
 	b := running(t, 3)
 	require.Equal(t, fleet.Invalid, fleet.ReasonOf(Create(b.configs[0].Dir, "op0", b.configs[0].Peers)))
 	b.stop(0, 1)
@@ -287,7 +308,10 @@ func TestWipedDisksNeverBeginASecondLedger(t *testing.T) {
 }
 
 func TestOnlyOperatorsReachTheLedgersPort(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testOnlyOperatorsReachTheLedgersPort)
+}
+
+func testOnlyOperatorsReachTheLedgersPort(t *testing.T) {
 	b := running(t, 1)
 	address := b.stores[0].replica.peers["op0"]
 	for role, want := range map[pki.Role]int{pki.Agent: http.StatusUnauthorized, pki.Tenant: http.StatusUnauthorized, pki.Operator: http.StatusOK} {
@@ -309,7 +333,10 @@ func TestANewerFormatIsRefusedAndLeftAlone(t *testing.T) {
 
 // The caller stands for an operator that was replaced while it was cut off, and has its successor's name.
 func TestAReplacedOperatorCannotTakeItsSuccessorsSeat(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAReplacedOperatorCannotTakeItsSuccessorsSeat)
+}
+
+func testAReplacedOperatorCannotTakeItsSuccessorsSeat(t *testing.T) {
 	b := running(t, 3)
 	var refusal error
 	require.Eventually(t, func() bool {

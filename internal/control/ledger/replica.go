@@ -21,6 +21,7 @@ import (
 	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/beat"
+	"requorum/internal/wire/longlock"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -75,9 +76,9 @@ type replica struct {
 	// noMember is why the manifest was of no use, while it names no member.
 	noMember *fleet.Refusal
 	// changing is held by a membership change.
-	changing sync.Mutex
+	changing longlock.Mutex
 	// data is held by whatever uses the data directory. disk is what that holds, if it is known.
-	data sync.Mutex
+	data longlock.Mutex
 	disk *fleet.Disk
 }
 

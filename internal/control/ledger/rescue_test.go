@@ -13,6 +13,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -26,7 +27,10 @@ func (b *bed) dirs(replicas ...int) (dirs []string) {
 }
 
 func TestRescueKeepsWhatOnlyTheOtherDiskHolds(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testRescueKeepsWhatOnlyTheOtherDiskHolds)
+}
+
+func testRescueKeepsWhatOnlyTheOtherDiskHolds(t *testing.T) {
 	b := running(t, 3)
 	b.stop(0)
 	stop := b.keepWriting(1)
@@ -47,7 +51,10 @@ func TestRescueKeepsWhatOnlyTheOtherDiskHolds(t *testing.T) {
 
 // A disk that was mounted read-only, or is full, must not leave the others sealed with no successor.
 func TestARescueThatCannotSealOneDiskCanBeRunAgain(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARescueThatCannotSealOneDiskCanBeRunAgain)
+}
+
+func testARescueThatCannotSealOneDiskCanBeRunAgain(t *testing.T) {
 	b := running(t, 3)
 	b.put(0, "a")
 	b.stop(0, 1, 2)
@@ -68,7 +75,10 @@ func TestARescueThatCannotSealOneDiskCanBeRunAgain(t *testing.T) {
 }
 
 func TestARescueSharesNoGenerationWithATakeover(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARescueSharesNoGenerationWithATakeover)
+}
+
+func testARescueSharesNoGenerationWithATakeover(t *testing.T) {
 	b := running(t, 3)
 	b.stop(0, 1, 2)
 	rescued, err := Rescue(b.dirs(0, 2), "")
@@ -79,7 +89,10 @@ func TestARescueSharesNoGenerationWithATakeover(t *testing.T) {
 }
 
 func TestARescueAdvisesNoRebuildAfterATakeoverThatWasKilled(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARescueAdvisesNoRebuildAfterATakeoverThatWasKilled)
+}
+
+func testARescueAdvisesNoRebuildAfterATakeoverThatWasKilled(t *testing.T) {
 	s := newSite(t, 3, 3)
 	a, before := s.put(0, "a"), s.stores[0].replica.notes.get()
 	s.stop(1, 2)
@@ -134,8 +147,7 @@ func TestARescueThatIsKilledAtAnyStepCanBeRunAgain(t *testing.T) {
 		},
 	} {
 		for _, order := range [][]int{{0, 1}, {1, 0}} {
-			t.Run(fmt.Sprint(name, order), func(t *testing.T) {
-				t.Parallel()
+			t.Run(fmt.Sprint(name, order), bubble.Subtest(func(t *testing.T) {
 				b := stoppedAhead(t)
 				dirs, restores := b.dirs(order...), []func(){b.copyOf(0), b.copyOf(1)}
 				for short := 0; ; short++ {
@@ -155,13 +167,16 @@ func TestARescueThatIsKilledAtAnyStepCanBeRunAgain(t *testing.T) {
 						restore()
 					}
 				}
-			})
+			}))
 		}
 	}
 }
 
 func TestAKilledRescueGoesOnAfterItsOperatorsWereStarted(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAKilledRescueGoesOnAfterItsOperatorsWereStarted)
+}
+
+func testAKilledRescueGoesOnAfterItsOperatorsWereStarted(t *testing.T) {
 	b := stoppedAhead(t)
 	killRescue(t, b.dirs(0, 1), firstSealed)
 	b.start(0, 1)
@@ -175,7 +190,10 @@ func TestAKilledRescueGoesOnAfterItsOperatorsWereStarted(t *testing.T) {
 }
 
 func TestAKilledRescueKeepsWhatTheOldLedgerDecidedSince(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAKilledRescueKeepsWhatTheOldLedgerDecidedSince)
+}
+
+func testAKilledRescueKeepsWhatTheOldLedgerDecidedSince(t *testing.T) {
 	b := stoppedAhead(t)
 	killRescue(t, b.dirs(0, 1), firstSealed)
 	b.start(1, 2)
@@ -228,17 +246,19 @@ func TestAKilledRescueDoesNotReviveWhatWasReplaced(t *testing.T) {
 			return b.dirs(0, 1)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			rescued, err := Rescue(history(t, stoppedAhead(t)), "")
 			require.Equal(t, fleet.OutOfReach, fleet.ReasonOf(err), err)
 			require.Equal(t, fleet.Sealed, rescued.Disks[1].Problem.Reason)
-		})
+		}))
 	}
 }
 
 func TestRescueRefusesAndChangesNothing(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testRescueRefusesAndChangesNothing)
+}
+
+func testRescueRefusesAndChangesNothing(t *testing.T) {
 	b := running(t, 3)
 	b.stop(0)
 	restore := b.copyOf(0)
@@ -289,7 +309,10 @@ func rebuildable(t *testing.T) (*bed, func(pki.Role, RebuildRequest) (Rebuilt, e
 }
 
 func TestRebuildStartsFromWhatIsLeftAndIsRecorded(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testRebuildStartsFromWhatIsLeftAndIsRecorded)
+}
+
+func testRebuildStartsFromWhatIsLeftAndIsRecorded(t *testing.T) {
 	b, rebuild := rebuildable(t)
 	req := RebuildRequest{Reason: "two disks burned"}
 	old := b.put(2, "a")
@@ -329,7 +352,10 @@ func TestRebuildStartsFromWhatIsLeftAndIsRecorded(t *testing.T) {
 }
 
 func TestRebuildNeedsNoDiskAtAll(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testRebuildNeedsNoDiskAtAll)
+}
+
+func testRebuildNeedsNoDiskAtAll(t *testing.T) {
 	b, rebuild := rebuildable(t)
 	b.stop(0, 1, 2)
 	b.wipe(0, 1, 2)
@@ -343,7 +369,10 @@ func TestRebuildNeedsNoDiskAtAll(t *testing.T) {
 }
 
 func TestRebuildIsRefusedByAReplicaWithAnOlderDisk(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testRebuildIsRefusedByAReplicaWithAnOlderDisk)
+}
+
+func testRebuildIsRefusedByAReplicaWithAnOlderDisk(t *testing.T) {
 	b, rebuildFreshest := rebuildable(t)
 	b.put(2, "a")
 	b.stop(0, 1)

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,9 +16,11 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/lab/known"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -33,13 +34,16 @@ type onlyMachines struct {
 func (s onlyMachines) Machines(context.Context) ([]scheduling.Machine, error) { return s.all, nil }
 
 func TestARebuildWithNoDiskKeepsTheRevocationsThatMachinesHold(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARebuildWithNoDiskKeepsTheRevocationsThatMachinesHold)
+}
+
+func testARebuildWithNoDiskKeepsTheRevocationsThatMachinesHold(t *testing.T) {
 	b := newBed(t, 1)
 	var scheduler onlyMachines
 	for i, revoked := range []pki.Revoked{{"admin/eve"}, {"admin/eve", "admin/ada", "admin/ada"}, nil} {
 		name, mux := fmt.Sprint("m", i), http.NewServeMux()
 		api.ListRevoked.Handle(mux, func(context.Context, rpc.None) (pki.Revoked, error) { return revoked, nil })
-		l, err := net.Listen("tcp", b.host+":0")
+		l, err := kernel.Listen(b.host + ":0")
 		require.NoError(t, err)
 		creds := b.credentials(pki.Agent, name)
 		go func() { _ = rpc.Serve(t.Context(), l, creds, mux) }() // a failure fails the check
@@ -61,7 +65,10 @@ func TestARebuildWithNoDiskKeepsTheRevocationsThatMachinesHold(t *testing.T) {
 }
 
 func TestAnOperatorThatRestartsWithNoQuorumStillKnowsWhoWasRevoked(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnOperatorThatRestartsWithNoQuorumStillKnowsWhoWasRevoked)
+}
+
+func testAnOperatorThatRestartsWithNoQuorumStillKnowsWhoWasRevoked(t *testing.T) {
 	b := newBed(t, 3)
 	b.start(0, 1, 2)
 	b.ready(0, 1, 2)
@@ -78,7 +85,10 @@ func TestAnOperatorThatRestartsWithNoQuorumStillKnowsWhoWasRevoked(t *testing.T)
 }
 
 func TestARebuiltLedgerDoesNotClaimToListAllThatAnAdminFetched(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARebuiltLedgerDoesNotClaimToListAllThatAnAdminFetched)
+}
+
+func testARebuiltLedgerDoesNotClaimToListAllThatAnAdminFetched(t *testing.T) {
 	b := newBed(t, 1)
 	b.configs[0].Scheduler, b.configs[0].Lease = onlyMachines{}, time.Second
 	b.wipe(0)
@@ -97,7 +107,10 @@ func TestARebuiltLedgerDoesNotClaimToListAllThatAnAdminFetched(t *testing.T) {
 }
 
 func TestWithNoLedgerMostOperatorsMustSayThatAPersonIsNotRevoked(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testWithNoLedgerMostOperatorsMustSayThatAPersonIsNotRevoked)
+}
+
+func testWithNoLedgerMostOperatorsMustSayThatAPersonIsNotRevoked(t *testing.T) {
 	b := newBed(t, 3)
 	certOf := func(name string) *x509.Certificate {
 		text, err := os.ReadFile(b.credentials(pki.Admin, name).Dir.Cert())
@@ -153,7 +166,10 @@ func (b *bed) rebuildAs(admin string) (refusal *fleet.Refusal) {
 }
 
 func TestARevokedAdminCannotEndTheLedgerAtAnOperatorThatIsCutOff(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARevokedAdminCannotEndTheLedgerAtAnOperatorThatIsCutOff)
+}
+
+func testARevokedAdminCannotEndTheLedgerAtAnOperatorThatIsCutOff(t *testing.T) {
 	b, store := missedRevocation(t, true)
 	refusal := b.rebuildAs("eve")
 	require.True(t, refusal != nil && refusal.Reason == fleet.Denied, refusal)
@@ -170,7 +186,10 @@ func TestARevokedAdminCannotEndTheLedgerAtAnOperatorThatIsCutOff(t *testing.T) {
 }
 
 func TestALoneOperatorIsRebuiltByAnotherAdminAndOnAnEmptyStore(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testALoneOperatorIsRebuiltByAnotherAdminAndOnAnEmptyStore)
+}
+
+func testALoneOperatorIsRebuiltByAnotherAdminAndOnAnEmptyStore(t *testing.T) {
 	b, _ := missedRevocation(t, true)
 	require.Nil(t, b.rebuildAs("ada"))
 
@@ -185,7 +204,10 @@ func TestALoneOperatorIsRebuiltByAnotherAdminAndOnAnEmptyStore(t *testing.T) {
 
 // The store was down at the revocation, and has yet to hear of it.
 func TestAnAdminCannotRebuildWhereNobodyHasHeardOfTheirRevocation(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnAdminCannotRebuildWhereNobodyHasHeardOfTheirRevocation)
+}
+
+func testAnAdminCannotRebuildWhereNobodyHasHeardOfTheirRevocation(t *testing.T) {
 	b, _ := missedRevocation(t, false)
 	result := errors.New("a revoked admin rebuilt the ledger")
 	if refusal := b.rebuildAs("eve"); refusal != nil {

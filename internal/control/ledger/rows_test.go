@@ -13,6 +13,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/platform/orchestrator"
 )
@@ -42,7 +43,10 @@ func forgottenBed(t *testing.T) (*bed, string) {
 }
 
 func TestARebuildPutsAForgottenMachinesVolumeOnRecord(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARebuildPutsAForgottenMachinesVolumeOnRecord)
+}
+
+func testARebuildPutsAForgottenMachinesVolumeOnRecord(t *testing.T) {
 	b, _ := forgottenBed(t)
 	require.Equal(t, []fleet.ClusterName{"a"}, b.rebuildAlone().Unproved)
 	rows, _, err := b.stores[0].Rows(t.Context(), 0)
@@ -52,7 +56,10 @@ func TestARebuildPutsAForgottenMachinesVolumeOnRecord(t *testing.T) {
 }
 
 func TestAClusterThatARebuildMissedWithTheStoreAwayGetsNoNamesake(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAClusterThatARebuildMissedWithTheStoreAwayGetsNoNamesake)
+}
+
+func testAClusterThatARebuildMissedWithTheStoreAwayGetsNoNamesake(t *testing.T) {
 	b, dir := forgottenBed(t)
 	require.NoError(t, os.Rename(dir, dir+".away"))
 	require.Zero(t, b.rebuildAlone().Clusters)
@@ -67,7 +74,10 @@ func TestAClusterThatARebuildMissedWithTheStoreAwayGetsNoNamesake(t *testing.T) 
 }
 
 func TestAClusterThatARebuildMissedWithTheStoreEmptiedGetsNoNamesake(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAClusterThatARebuildMissedWithTheStoreEmptiedGetsNoNamesake)
+}
+
+func testAClusterThatARebuildMissedWithTheStoreEmptiedGetsNoNamesake(t *testing.T) {
 	b, dir := forgottenBed(t)
 	touch := func(key string) {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, key)), 0o700))

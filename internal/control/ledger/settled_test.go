@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/etcdhooks"
 )
 
@@ -21,7 +22,10 @@ func (b *bed) server(replica int) *etcdserver.EtcdServer {
 
 // The writes that are undone took the revisions which the successor's compare-and-swaps name.
 func TestWritesThatATakeoverLeftBehindAreUndone(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testWritesThatATakeoverLeftBehindAreUndone)
+}
+
+func testWritesThatATakeoverLeftBehindAreUndone(t *testing.T) {
 	s := newSite(t, 3, 2)
 	before := s.put(0, "before")
 	s.has(1, before)
@@ -55,7 +59,10 @@ func TestWritesThatATakeoverLeftBehindAreUndone(t *testing.T) {
 }
 
 func TestARescueOfDisksThatATakeoverLeftBehindLosesNothingIfTheSurvivorRestarts(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARescueOfDisksThatATakeoverLeftBehindLosesNothingIfTheSurvivorRestarts)
+}
+
+func testARescueOfDisksThatATakeoverLeftBehindLosesNothingIfTheSurvivorRestarts(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(1, 2)
 	s.has(0)
@@ -71,7 +78,10 @@ func TestARescueOfDisksThatATakeoverLeftBehindLosesNothingIfTheSurvivorRestarts(
 }
 
 func TestTheLedgerIsCompactedOnlyBehindWhatIsSettled(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testTheLedgerIsCompactedOnlyBehindWhatIsSettled)
+}
+
+func testTheLedgerIsCompactedOnlyBehindWhatIsSettled(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(s.all()...)
 	for i := range s.configs {
@@ -95,6 +105,9 @@ func TestTheLedgerIsCompactedOnlyBehindWhatIsSettled(t *testing.T) {
 
 // Package etcdhooks tests what that node does.
 func TestAReplicaHoldsASnapshotUntilOlderEntriesAreApplied(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAReplicaHoldsASnapshotUntilOlderEntriesAreApplied)
+}
+
+func testAReplicaHoldsASnapshotUntilOlderEntriesAreApplied(t *testing.T) {
 	require.IsType(t, new(etcdhooks.Raft), *etcdhooks.RaftNode(running(t, 1).server(0)))
 }

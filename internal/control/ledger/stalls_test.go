@@ -1,48 +1,46 @@
-//go:build !race
-
-// This waits for six promotions, and a replica that the race detector slows on a busy machine may get none.
-
 package ledger
 
 import (
 	"errors"
 	"net"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/lab/known"
+	"requorum/internal/wire/kernel"
+	"requorum/internal/wire/longlock"
 	"requorum/internal/wire/tcp"
 )
 
 // stalling passes nothing on while its lock is held. Nothing is lost or refused, as with a process that gets no CPU.
 type stalling struct {
 	net.Conn
-	stall *sync.RWMutex
+	stall *longlock.Mutex
 }
 
 func (c stalling) Write(p []byte) (int, error) {
-	c.stall.RLock()
-	c.stall.RUnlock() //nolint:staticcheck // it only waits
+	c.stall.Lock()
+	c.stall.Unlock() //nolint:staticcheck // it only waits
 	return c.Conn.Write(p)
 }
 
 // startStalling starts a replica whose peers reach it through stalling connections.
-func (b *bed) startStalling(replica int, stall *sync.RWMutex) {
+func (b *bed) startStalling(replica int, stall *longlock.Mutex) {
 	c := &b.configs[replica]
 	c.Bind = newHost()
 	b.start(replica)
 	r := b.stores[replica].replica
 	address := r.peers[r.self]
 	_, port, _ := net.SplitHostPort(address)
-	l, err := net.Listen("tcp", address)
+	l, err := kernel.Listen(address)
 	require.NoError(b.t, err)
 	own := net.JoinHostPort(c.Bind, port)
 	go tcp.Serve(b.t.Context(), l, func(in net.Conn) {
-		if out, err := net.Dial("tcp", own); err != nil {
+		if out, err := kernel.Dial(b.t.Context(), own); err != nil {
 			_ = in.Close()
 		} else {
 			tcp.Join(b.t.Context(), stalling{in, stall}, stalling{out, stall})
@@ -52,10 +50,13 @@ func (b *bed) startStalling(replica int, stall *sync.RWMutex) {
 
 // In each round one operator runs and the others stall. The holders keep the time: to them no stall lasts over 3 s.
 func TestOperatorsThatKeepStallingStopTakingTheLedgerOver(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testOperatorsThatKeepStallingStopTakingTheLedgerOver)
+}
+
+func testOperatorsThatKeepStallingStopTakingTheLedgerOver(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(s.all()...)
-	var stall sync.RWMutex
+	var stall longlock.Mutex
 	for _, i := range s.all() {
 		s.startStalling(i, &stall)
 	}

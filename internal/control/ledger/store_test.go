@@ -9,10 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 )
 
 func TestARecordIsSwappedWithItsCertificateAndOverride(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARecordIsSwappedWithItsCertificateAndOverride)
+}
+
+func testARecordIsSwappedWithItsCertificateAndOverride(t *testing.T) {
 	b, ctx := running(t, 1), t.Context()
 	s := b.stores[0]
 	_, err := s.Get(ctx, "shop")
@@ -50,7 +54,10 @@ func TestARecordIsSwappedWithItsCertificateAndOverride(t *testing.T) {
 }
 
 func TestSyncShowsAnotherReplicasWrites(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testSyncShowsAnotherReplicasWrites)
+}
+
+func testSyncShowsAnotherReplicasWrites(t *testing.T) {
 	b, ctx := running(t, 3), t.Context()
 	var seen sync.Map
 	b.put(1, "early")
@@ -71,7 +78,10 @@ func TestSyncShowsAnotherReplicasWrites(t *testing.T) {
 }
 
 func TestRacingCheckpointsNeverLowerAFloor(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testRacingCheckpointsNeverLowerAFloor)
+}
+
+func testRacingCheckpointsNeverLowerAFloor(t *testing.T) {
 	b := running(t, 3)
 	const clusters, rounds = 300, 5
 	errs := make(chan error, 3*rounds)
@@ -109,7 +119,10 @@ func TestOldGenerationsLoseTheirFloorsUnlessOneIsTheLastThatOpened(t *testing.T)
 }
 
 func TestWritesInFlightToADeadLeaderTakeEffectOnce(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testWritesInFlightToADeadLeaderTakeEffectOnce)
+}
+
+func testWritesInFlightToADeadLeaderTakeEffectOnce(t *testing.T) {
 	b := running(t, 3)
 	leader := b.leader()
 	s := b.stores[(leader+1)%3]

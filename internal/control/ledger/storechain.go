@@ -17,6 +17,7 @@ import (
 	"requorum/internal/core/place"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/longlock"
 )
 
 // The backup store is a holder too (rule 19). It runs no code, and can only refuse to create an object twice. So each
@@ -56,7 +57,7 @@ type chains struct {
 	// own names its chain. It is the ID of its holder, so an operator that replaces it has another.
 	own string
 
-	writing sync.Mutex
+	writing longlock.Mutex
 	// head is the end of its own chain, if that is known.
 	head *link
 	// filled has the numbers of the last links that it wrote with entries.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"requorum/internal/lab/bubble"
 )
 
 // formerFloor gives the replicas a store, and returns where a former operator's floor would be in it.
@@ -19,7 +21,10 @@ func (b *heldBed) formerFloor(t *testing.T) string {
 
 // It fails from before the lost write, so the others must be raised as well as read.
 func TestAFloorThatCannotBeReadHidesNoOther(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAFloorThatCannotBeReadHidesNoOther)
+}
+
+func testAFloorThatCannotBeReadHidesNoOther(t *testing.T) {
 	b := newHeldBed(t)
 	path := b.formerFloor(t)
 	require.NoError(t, os.Symlink(path, path))
@@ -28,6 +33,7 @@ func TestAFloorThatCannotBeReadHidesNoOther(t *testing.T) {
 	b.says(0, "the backup store says")
 }
 
+// This runs in real time, since a read that hangs in the kernel would stop a bubble's clock.
 func TestAFloorThatHangsHidesNoOther(t *testing.T) {
 	t.Parallel()
 	b := newHeldBed(t)

@@ -6,10 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/lab/bubble"
 )
 
 func TestReadersShareRoundsAndEachSeesWhatWasWrittenBeforeItAsked(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testReadersShareRoundsAndEachSeesWhatWasWrittenBeforeItAsked)
+}
+
+func testReadersShareRoundsAndEachSeesWhatWasWrittenBeforeItAsked(t *testing.T) {
 	const readers, rounds = 50, 10
 	b := running(t, 3)
 	var group errgroup.Group

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,9 +19,11 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/holder"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -47,7 +48,7 @@ func newSite(t *testing.T, operators, zones int) *site {
 	for i := range zones {
 		name := fmt.Sprint("m", i)
 		s.restartHolder(i)
-		l, err := net.Listen("tcp", s.host+":0")
+		l, err := kernel.Listen(s.host + ":0")
 		require.NoError(t, err)
 		go rpc.Serve(t.Context(), l, s.credentials(pki.Agent, name), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { //nolint:errcheck // it ends with the test
 			if s.away[i].Load() {
@@ -136,7 +137,10 @@ func (s *site) storeIsAway(away bool) {
 }
 
 func TestASurvivorFetchesWhatItMissedAndTheOthersRejoin(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testASurvivorFetchesWhatItMissedAndTheOthersRejoin)
+}
+
+func testASurvivorFetchesWhatItMissedAndTheOthersRejoin(t *testing.T) {
 	s := newSite(t, 3, 3)
 	a := s.put(0, "a")
 	s.stop(2)
@@ -154,7 +158,10 @@ func TestASurvivorFetchesWhatItMissedAndTheOthersRejoin(t *testing.T) {
 
 // The other zone has heard of nothing since the survivor stopped.
 func TestOnTwoZonesTheStoreHasWhatASurvivorMissed(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testOnTwoZonesTheStoreHasWhatASurvivorMissed)
+}
+
+func testOnTwoZonesTheStoreHasWhatASurvivorMissed(t *testing.T) {
 	s := newSite(t, 3, 2)
 	s.stop(1)
 	s.away[1].Store(true)
@@ -174,7 +181,10 @@ func TestOnTwoZonesTheStoreHasWhatASurvivorMissed(t *testing.T) {
 }
 
 func TestReplicasThatWereTakenOverGoOnFromTheirDeadSuccessorsWrites(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testReplicasThatWereTakenOverGoOnFromTheirDeadSuccessorsWrites)
+}
+
+func testReplicasThatWereTakenOverGoOnFromTheirDeadSuccessorsWrites(t *testing.T) {
 	s := newSite(t, 3, 2)
 	s.stop(0, 2)
 	s.away[0].Store(true)
@@ -193,7 +203,10 @@ func TestReplicasThatWereTakenOverGoOnFromTheirDeadSuccessorsWrites(t *testing.T
 
 // They start where nothing knows of the takeover, and elect a leader. Two that were paused or cut off are in the same state.
 func TestReplicasThatRanOnAfterATakeoverGoOnFromTheirDeadSuccessorsWrites(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testReplicasThatRanOnAfterATakeoverGoOnFromTheirDeadSuccessorsWrites)
+}
+
+func testReplicasThatRanOnAfterATakeoverGoOnFromTheirDeadSuccessorsWrites(t *testing.T) {
 	s := newSite(t, 3, 2)
 	s.stop(0, 2)
 	s.away[0].Store(true)
@@ -217,7 +230,10 @@ func TestReplicasThatRanOnAfterATakeoverGoOnFromTheirDeadSuccessorsWrites(t *tes
 }
 
 func TestSealsStopALedgerWithAQuorumUntilItOutbidsThem(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testSealsStopALedgerWithAQuorumUntilItOutbidsThem)
+}
+
+func testSealsStopALedgerWithAQuorumUntilItOutbidsThem(t *testing.T) {
 	s := newSite(t, 3, 2)
 	a := s.put(0, "a")
 	s.stop(1)
@@ -239,7 +255,10 @@ func TestSealsStopALedgerWithAQuorumUntilItOutbidsThem(t *testing.T) {
 
 // op1 begins its chain after the survivor has listed them, and before op0's is sealed.
 func TestAChainThatMissedTheSealKeepsTheStoreFromCounting(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAChainThatMissedTheSealKeepsTheStoreFromCounting)
+}
+
+func testAChainThatMissedTheSealKeepsTheStoreFromCounting(t *testing.T) {
 	backups, _ := markedStore(t)
 	hold := func(cs *chains) fleet.Epoch {
 		history := fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: "s", Revision: 1}}, Revision: 1}
@@ -263,7 +282,10 @@ func TestAChainThatMissedTheSealKeepsTheStoreFromCounting(t *testing.T) {
 }
 
 func TestBeatsPushNoEntriesOutOfTheStore(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testBeatsPushNoEntriesOutOfTheStore)
+}
+
+func testBeatsPushNoEntriesOutOfTheStore(t *testing.T) {
 	backups, _ := markedStore(t)
 	cs := &chains{store: backups, fleet: "f", own: "op0"}
 	hold := func(times int, batches ...place.Batch) {
@@ -288,7 +310,10 @@ func TestBeatsPushNoEntriesOutOfTheStore(t *testing.T) {
 }
 
 func TestTwoZonesOfThreeDieOneAfterTheOther(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testTwoZonesOfThreeDieOneAfterTheOther)
+}
+
+func testTwoZonesOfThreeDieOneAfterTheOther(t *testing.T) {
 	s := newSite(t, 5, 3)
 	s.stop(0, 3)
 	s.away[0].Store(true)
@@ -304,7 +329,10 @@ func TestTwoZonesOfThreeDieOneAfterTheOther(t *testing.T) {
 }
 
 func TestARescueOfTheDisksThatATakeoverLeftBehindLosesNothing(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARescueOfTheDisksThatATakeoverLeftBehindLosesNothing)
+}
+
+func testARescueOfTheDisksThatATakeoverLeftBehindLosesNothing(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(1, 2)
 	s.has(0)
@@ -318,7 +346,10 @@ func TestARescueOfTheDisksThatATakeoverLeftBehindLosesNothing(t *testing.T) {
 }
 
 func TestARescuedReplicaTakesNothingFromALedgerThatWorks(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARescuedReplicaTakesNothingFromALedgerThatWorks)
+}
+
+func testARescuedReplicaTakesNothingFromALedgerThatWorks(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(1, 2)
 	s.has(0)
@@ -338,7 +369,10 @@ func TestARescuedReplicaTakesNothingFromALedgerThatWorks(t *testing.T) {
 }
 
 func TestASurvivorThatIsSlowToStartDoesNotTakeOverFromItself(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testASurvivorThatIsSlowToStartDoesNotTakeOverFromItself)
+}
+
+func testASurvivorThatIsSlowToStartDoesNotTakeOverFromItself(t *testing.T) {
 	s := newSite(t, 3, 3)
 	r := s.stores[0].replica
 	s.stop(0, 1, 2)
@@ -352,7 +386,10 @@ func TestASurvivorThatIsSlowToStartDoesNotTakeOverFromItself(t *testing.T) {
 }
 
 func TestARescuesSealDoesNotStopTheTakeoverThatOutbidsIt(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARescuesSealDoesNotStopTheTakeoverThatOutbidsIt)
+}
+
+func testARescuesSealDoesNotStopTheTakeoverThatOutbidsIt(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(1, 2)
 	s.has(0)
@@ -370,7 +407,10 @@ func TestARescuesSealDoesNotStopTheTakeoverThatOutbidsIt(t *testing.T) {
 }
 
 func TestALedgerThatAnswersNothingLetsTheStoreFallQuiet(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testALedgerThatAnswersNothingLetsTheStoreFallQuiet)
+}
+
+func testALedgerThatAnswersNothingLetsTheStoreFallQuiet(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(2)
 	for i := range s.away {
@@ -384,7 +424,10 @@ func TestALedgerThatAnswersNothingLetsTheStoreFallQuiet(t *testing.T) {
 }
 
 func TestALedgerIsRebuiltBesideAnOperatorThatRunsOnAndCannotTakeOver(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testALedgerIsRebuiltBesideAnOperatorThatRunsOnAndCannotTakeOver)
+}
+
+func testALedgerIsRebuiltBesideAnOperatorThatRunsOnAndCannotTakeOver(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.has(2, s.put(0, "a"))
 	s.away[0].Store(true)
@@ -404,7 +447,10 @@ func TestALedgerIsRebuiltBesideAnOperatorThatRunsOnAndCannotTakeOver(t *testing.
 }
 
 func TestALedgerIsRebuiltAfterATakeover(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testALedgerIsRebuiltAfterATakeover)
+}
+
+func testALedgerIsRebuiltAfterATakeover(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(0, 1)
 	s.has(2)
@@ -423,7 +469,10 @@ func TestALedgerIsRebuiltAfterATakeover(t *testing.T) {
 }
 
 func TestADecisionThatNoPlacesHoldStopsNothingElse(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testADecisionThatNoPlacesHoldStopsNothingElse)
+}
+
+func testADecisionThatNoPlacesHoldStopsNothingElse(t *testing.T) {
 	s := newSite(t, 3, 3)
 	a := s.put(0, "a")
 	s.has(1, a)
@@ -443,7 +492,10 @@ func TestADecisionThatNoPlacesHoldStopsNothingElse(t *testing.T) {
 }
 
 func TestHoldersCanNeitherReadNorForgeTheLedger(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testHoldersCanNeitherReadNorForgeTheLedger)
+}
+
+func testHoldersCanNeitherReadNorForgeTheLedger(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(2)
 	s.put(0, "a-tenants-name")
@@ -459,7 +511,10 @@ func TestHoldersCanNeitherReadNorForgeTheLedger(t *testing.T) {
 }
 
 func TestASurvivorThatHasLostToARivalSealsNothing(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testASurvivorThatHasLostToARivalSealsNothing)
+}
+
+func testASurvivorThatHasLostToARivalSealsNothing(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(0, 1, 2)
 	m, err := directory(s.configs[0].Dir).read()
@@ -473,7 +528,10 @@ func TestASurvivorThatHasLostToARivalSealsNothing(t *testing.T) {
 }
 
 func TestAStoreThatStopsBreakingTiesStaysAPlace(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAStoreThatStopsBreakingTiesStaysAPlace)
+}
+
+func testAStoreThatStopsBreakingTiesStaysAPlace(t *testing.T) {
 	s := newSite(t, 3, 2)
 	s.stop(0, 1, 2)
 	for i := range s.configs {
@@ -492,7 +550,10 @@ func TestAStoreThatStopsBreakingTiesStaysAPlace(t *testing.T) {
 
 // Raft has a learner keep its leader for good, since it never campaigns.
 func TestALearnerTakesOverFromALoneVoterThatDies(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testALearnerTakesOverFromALoneVoterThatDies)
+}
+
+func testALearnerTakesOverFromALoneVoterThatDies(t *testing.T) {
 	s := newSite(t, 3, 3)
 	s.stop(1, 2)
 	s.has(0)

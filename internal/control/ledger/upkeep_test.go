@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -51,8 +52,7 @@ func TestAReplicaWithOneAlteredByteIsReplaced(t *testing.T) {
 		"in a record":     func(b *bed) { b.alterRecord(2) },
 		"in its manifest": func(b *bed) { alter(b.t, directory(b.configs[2].Dir).manifest(), `"starts":1`, `"starts":9`) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			b := running(t, 3)
 			b.putMarked()
 			before := b.member(2)
@@ -62,12 +62,15 @@ func TestAReplicaWithOneAlteredByteIsReplaced(t *testing.T) {
 			b.whole()
 			require.Greater(t, b.member(2), before)
 			b.holdsMarked()
-		})
+		}))
 	}
 }
 
 func TestAlteredRecordsAreNeitherRescuedNorRebuiltFrom(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAlteredRecordsAreNeitherRescuedNorRebuiltFrom)
+}
+
+func testAlteredRecordsAreNeitherRescuedNorRebuiltFrom(t *testing.T) {
 	b, rebuild := rebuildable(t)
 	b.putMarked()
 	b.stop(2)
@@ -89,7 +92,10 @@ func TestAlteredRecordsAreNeitherRescuedNorRebuiltFrom(t *testing.T) {
 }
 
 func TestTheOnlyReplicaIsRebuiltWithoutItsAlteredRecords(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testTheOnlyReplicaIsRebuiltWithoutItsAlteredRecords)
+}
+
+func testTheOnlyReplicaIsRebuiltWithoutItsAlteredRecords(t *testing.T) {
 	b := newBed(t, 1)
 	b.configs[0].Scheduler, b.configs[0].Lease = noVolumes{}, time.Second
 	b.start(0)
@@ -117,7 +123,10 @@ func smallLedger(t *testing.T) *bed {
 }
 
 func TestALedgerThatReplacedValuesHaveFilledMakesRoom(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testALedgerThatReplacedValuesHaveFilledMakesRoom)
+}
+
+func testALedgerThatReplacedValuesHaveFilledMakesRoom(t *testing.T) {
 	b := smallLedger(t)
 	b.put(0, "a")
 	// Three times the quota, in less time than history is kept.
@@ -129,6 +138,7 @@ func TestALedgerThatReplacedValuesHaveFilledMakesRoom(t *testing.T) {
 	b.holds("a")
 }
 
+// This runs in real time. The file grows only at a timed commit, and in a bubble any number of writes come before one.
 func TestALedgerThatIsTrulyFullSaysSoAndIsStillRead(t *testing.T) {
 	t.Parallel()
 	b := smallLedger(t)

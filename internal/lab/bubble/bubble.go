@@ -8,7 +8,7 @@
 //   - Child processes and real sockets, since they don't wait for its clock. Listen and dial through wire/kernel.
 //   - A sync.Mutex that is held across a sleep while another goroutine wants it. The clock never moves again. Use
 //     wire/longlock for such a lock.
-//   - t.Run and t.Parallel. Call them first, and then give each subtest a bubble of its own.
+//   - t.Run and t.Parallel. Use Parallel, and give each subtest a bubble of its own with Subtest.
 package bubble
 
 import (
@@ -42,7 +42,9 @@ func Run(t *testing.T, test func(*testing.T)) {
 		own, network := currentID(), newNetwork()
 		id <- own
 		networks.Store(own, network)
+		t.TempDir() // cleanups run in reverse, so the test's files now outlast the goroutines that write them
 		t.Cleanup(func() {
+			t.Logf("%s of simulated time passed", time.Since(began).Round(time.Millisecond))
 			network.close()
 			time.Sleep(linger)
 			networks.Delete(own)
@@ -56,6 +58,11 @@ func Parallel(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	t.Parallel()
 	Run(t, test)
+}
+
+// Subtest returns a function for t.Run that calls Parallel.
+func Subtest(test func(*testing.T)) func(*testing.T) {
+	return func(t *testing.T) { Parallel(t, test) }
 }
 
 // Inside reports whether the caller runs in a bubble, where times have no monotonic reading.

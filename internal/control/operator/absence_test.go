@@ -2,24 +2,24 @@ package operator
 
 import (
 	"context"
-	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 )
 
 func TestAnOperatorsAbsenceHasItsCause(t *testing.T) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := kernel.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	defer l.Close()
 	// The local end of a connection holds its port, and nothing listens there.
-	conn, err := net.Dial("tcp", l.Addr().String())
+	conn, err := kernel.Dial(t.Context(), l.Addr().String())
 	require.NoError(t, err)
 	defer conn.Close()
-	_, refused := net.Dial("tcp", conn.LocalAddr().String())
+	_, refused := kernel.Dial(t.Context(), conn.LocalAddr().String())
 
 	p := &peers{o: &Operator{id: "op0"}, excuses: map[fleet.OperatorID]string{}}
 	for want, beat := range map[string]struct {

@@ -10,12 +10,16 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
 
 func TestAFollowerComparesTheStoreForALeaderThatIsTooNew(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAFollowerComparesTheStoreForALeaderThatIsTooNew)
+}
+
+func testAFollowerComparesTheStoreForALeaderThatIsTooNew(t *testing.T) {
 	for _, agrees := range []bool{true, false} {
 		o := takeOver(t)
 		api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (message.MemberState, error) { return takenLeader, nil })
@@ -33,7 +37,10 @@ func TestAFollowerComparesTheStoreForALeaderThatIsTooNew(t *testing.T) {
 }
 
 func TestABlockEndsOnlyIfARecoveryWillKeepTheStoresLastEntry(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testABlockEndsOnlyIfARecoveryWillKeepTheStoresLastEntry)
+}
+
+func testABlockEndsOnlyIfARecoveryWillKeepTheStoresLastEntry(t *testing.T) {
 	uncommitted := func(c *fleet.Cluster) { c.Blocked.Guaranteed.Index-- }
 	one, all := []fleet.VolumeID{"a.3"}, []fleet.VolumeID{"a.1", "a.2", "a.3"}
 	for name, test := range map[string]struct {

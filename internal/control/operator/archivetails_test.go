@@ -8,12 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 )
 
 // The history that the override gave up has run to a higher index than the new one's last entry.
 func TestATailGoesOnFromWhereAHistoryBegan(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testATailGoesOnFromWhereAHistoryBegan)
+}
+
+func testATailGoesOnFromWhereAHistoryBegan(t *testing.T) {
 	o := takeOver(t)
 	require.NoError(t, o.backups.NoteSameHistory(t.Context(), takenCluster, takenEnd))
 	term := fleet.Generation(2).FirstTerm()

@@ -11,6 +11,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/reconcile"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/lab/known"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
@@ -46,7 +47,7 @@ func TestEveryOverridesSourceIsAskedForItsTailUnlessThatMayBeAnotherHistory(t *t
 		"deleted before":   {unproved(fleet.Condemned, false), false},
 		"contested":        {unproved(fleet.Foreign, false), false},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			o, c := withSource(t)
 			require.NoError(t, o.backups.NoteSameHistory(t.Context(), takenCluster, takenEnd))
 			c.Origin.Committed = fleet.Position{Term: takenEnd.Term, Index: takenEnd.Index + 10}
@@ -59,12 +60,15 @@ func TestEveryOverridesSourceIsAskedForItsTailUnlessThatMayBeAnotherHistory(t *t
 			api.StoreWholeBridge.Handle(o.mux, func(context.Context, fleet.Identity) (none rpc.None, _ error) { return none, nil })
 			require.NoError(t, o.storeBridge(t.Context(), c, c.Identity(c.Members[0])))
 			require.Equal(t, test.asked, asked.Load())
-		})
+		}))
 	}
 }
 
 func TestAReusedNameHasABaseThoughItsFirstUploadFails(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAReusedNameHasABaseThoughItsFirstUploadFails)
+}
+
+func testAReusedNameHasABaseThoughItsFirstUploadFails(t *testing.T) {
 	o, c := withSource(t)
 	o.Backups.Every = 1
 	api.StoreWholeBridge.Handle(o.mux, func(context.Context, fleet.Identity) (none rpc.None, _ error) {

@@ -10,11 +10,15 @@ import (
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/reconcile"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/pki"
 )
 
 func TestFloorsAreCheckpointedWhileClustersRecover(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testFloorsAreCheckpointedWhileClustersRecover)
+}
+
+func testFloorsAreCheckpointedWhileClustersRecover(t *testing.T) {
 	bed := admintest.Start(t)
 	o := &Operator{Config: Config{Credentials: bed.Credentials(pki.Operator, "op0")}, id: "op0", store: bed.Store}
 	o.crew, o.hints, o.peers = newCrew(t.Context(), o), newHints(o, nil), newPeers(o)

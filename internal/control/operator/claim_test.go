@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -19,8 +18,10 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -47,7 +48,7 @@ func takeOver(t *testing.T) takenOver {
 		bed.Backups.WriteAs(creds.Fleet, installation)
 		require.NoError(t, bed.Backups.Claim(t.Context(), "it is wanted"))
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := kernel.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	agent := bed.Credentials(pki.Agent, "m")
 	go func() { _ = rpc.Serve(t.Context(), listener, agent, mux) }() // a failure fails every call
@@ -75,7 +76,10 @@ func (o takenOver) change(ctx context.Context, change func(*fleet.Cluster)) erro
 }
 
 func TestAClusterIsBlockedThoughItsRecordChangesWhileItIsCompared(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAClusterIsBlockedThoughItsRecordChangesWhileItIsCompared)
+}
+
+func testAClusterIsBlockedThoughItsRecordChangesWhileItIsCompared(t *testing.T) {
 	o := takeOver(t)
 	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (message.MemberState, error) { return takenLeader, nil })
 	api.FlushArchive.Handle(o.mux, func(ctx context.Context, _ fleet.Identity) (none rpc.None, _ error) {
@@ -96,7 +100,10 @@ func TestAClusterIsBlockedThoughItsRecordChangesWhileItIsCompared(t *testing.T) 
 }
 
 func TestAClaimAsksAgainUntilItHasAnAnswer(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAClaimAsksAgainUntilItHasAnAnswer)
+}
+
+func testAClaimAsksAgainUntilItHasAnAnswer(t *testing.T) {
 	o := takeOver(t)
 	var looks, flushes atomic.Int32
 	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (message.MemberState, error) {
@@ -117,7 +124,10 @@ func TestAClaimAsksAgainUntilItHasAnAnswer(t *testing.T) {
 }
 
 func TestAClaimFailsWhileABlockedClusterMayStillServe(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAClaimFailsWhileABlockedClusterMayStillServe)
+}
+
+func testAClaimFailsWhileABlockedClusterMayStillServe(t *testing.T) {
 	o := takeOver(t)
 	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (message.MemberState, error) {
 		return message.MemberState{Proved: true, Term: takenEnd.Term, Commit: takenEnd.Index - 1}, nil
@@ -141,7 +151,10 @@ func TestAClaimFailsWhileABlockedClusterMayStillServe(t *testing.T) {
 }
 
 func TestAClaimTakesNoFlushForAComparison(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAClaimTakesNoFlushForAComparison)
+}
+
+func testAClaimTakesNoFlushForAComparison(t *testing.T) {
 	for _, compares := range []bool{true, false} {
 		o := takeOver(t)
 		api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (message.MemberState, error) { return takenLeader, nil })
@@ -161,7 +174,10 @@ func TestAClaimTakesNoFlushForAComparison(t *testing.T) {
 }
 
 func TestAClaimShutsAClusterThatItCannotCompare(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAClaimShutsAClusterThatItCannotCompare)
+}
+
+func testAClaimShutsAClusterThatItCannotCompare(t *testing.T) {
 	for name, test := range map[string]struct {
 		change func(*fleet.Cluster)
 		why    error
@@ -181,7 +197,10 @@ func TestAClaimShutsAClusterThatItCannotCompare(t *testing.T) {
 }
 
 func TestAClaimShutsNoClusterThatNoOtherInstallationCanHaveAddedTo(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAClaimShutsNoClusterThatNoOtherInstallationCanHaveAddedTo)
+}
+
+func testAClaimShutsNoClusterThatNoOtherInstallationCanHaveAddedTo(t *testing.T) {
 	o := takeOver(t)
 	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (none message.MemberState, _ error) { return none, nil })
 	own := backup.Segment{After: takenEnd, Last: fleet.Position{Term: takenEnd.Term, Index: 60}, At: time.Now()}
@@ -194,7 +213,10 @@ func TestAClaimShutsNoClusterThatNoOtherInstallationCanHaveAddedTo(t *testing.T)
 }
 
 func TestOnlyAClaimSealsAPausedClusterThatIsBehind(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testOnlyAClaimSealsAPausedClusterThatIsBehind)
+}
+
+func testOnlyAClaimSealsAPausedClusterThatIsBehind(t *testing.T) {
 	o := takeOver(t)
 	api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (message.MemberState, error) {
 		return message.MemberState{Proved: true, Term: takenEnd.Term, Commit: takenEnd.Index - 1}, nil
@@ -223,7 +245,10 @@ func TestOnlyAClaimSealsAPausedClusterThatIsBehind(t *testing.T) {
 }
 
 func TestABlockStandsWhileTheStoreShowsAnythingThatTheClusterMayLack(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testABlockStandsWhileTheStoreShowsAnythingThatTheClusterMayLack)
+}
+
+func testABlockStandsWhileTheStoreShowsAnythingThatTheClusterMayLack(t *testing.T) {
 	o := takeOver(t)
 	later := backup.Segment{After: takenEnd, Last: fleet.Position{Term: takenEnd.Term, Index: 60}, Revision: 12, At: time.Now()}
 	require.NoError(t, o.backups.PutSegment(t.Context(), takenCluster, &later, backup.Contents{}))
@@ -247,7 +272,10 @@ func TestABlockStandsWhileTheStoreShowsAnythingThatTheClusterMayLack(t *testing.
 }
 
 func TestAPausedClusterThatIsBehindIsSealedOnceItsMembersAreHeard(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAPausedClusterThatIsBehindIsSealedOnceItsMembersAreHeard)
+}
+
+func testAPausedClusterThatIsBehindIsSealedOnceItsMembersAreHeard(t *testing.T) {
 	o := takeOver(t)
 	o.peers = &peers{o: o.Operator, alive: []fleet.OperatorID{o.id}}
 	var sealed atomic.Bool

@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 )
 
@@ -48,7 +49,7 @@ func TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor(t *testing.T
 		"another's history":           {change: func(*message.Assessment) {}, doubted: true, refusal: "another history"},
 		"no longer blocked":           {change: func(a *message.Assessment) { a.Block = nil }, refusal: "being recovered"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			o := takeOver(t)
 			o.inventory = new(inventory)
 			if !test.doubted {
@@ -65,6 +66,6 @@ func TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor(t *testing.T
 			} else {
 				require.ErrorContains(t, err, test.refusal)
 			}
-		})
+		}))
 	}
 }

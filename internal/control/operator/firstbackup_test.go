@@ -6,12 +6,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 )
 
 func TestANewFleetsFirstBackupDoesNotWaitForItsStoreToBeMarked(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testANewFleetsFirstBackupDoesNotWaitForItsStoreToBeMarked)
+}
+
+func testANewFleetsFirstBackupDoesNotWaitForItsStoreToBeMarked(t *testing.T) {
 	o, _, _ := aboutToOpen(t, fleet.Origin{})
 	var err error
 	o.backups, err = backup.Open(t.Context(), t.TempDir())

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"net"
 	"net/http"
 	"os"
 	"testing"
@@ -10,10 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 )
 
 func TestAHandshakeThatTimesOutIsATimeOut(t *testing.T) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := kernel.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	defer l.Close()
 	client := &http.Client{Transport: &http.Transport{TLSHandshakeTimeout: time.Millisecond}}

@@ -10,10 +10,14 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
+	"requorum/internal/lab/bubble"
 )
 
 func TestALookThatItsRecordOvertookShowsNoBlock(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testALookThatItsRecordOvertookShowsNoBlock)
+}
+
+func testALookThatItsRecordOvertookShowsNoBlock(t *testing.T) {
 	o := takeOver(t)
 	// assess has the record change in so many looks. Each of those finds a block, and the others find the truth.
 	assess := func(changes int, truth plan.Verdict) (_ plan.Verdict, looks int) {

@@ -11,11 +11,15 @@ import (
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/reconcile"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 )
 
 func TestTheStoreForgetsAnOverrideThatLapsesAfterItWasTold(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testTheStoreForgetsAnOverrideThatLapsesAfterItWasTold)
+}
+
+func testTheStoreForgetsAnOverrideThatLapsesAfterItWasTold(t *testing.T) {
 	o, was, next := aboutToOpen(t, fleet.Origin{Source: "a.1", MinRevision: 1e9})
 	ctx, cancel := context.WithCancel(t.Context())
 	var telling sync.WaitGroup

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -27,7 +28,7 @@ func TestARepeatedDeletionStoresOnlyALogThatGoesOnFromTheStore(t *testing.T) {
 		"a finished deletion":               {block: condemned, finished: true},
 		"one in a store that was away":      {block: storeAway, finished: true},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			o := takeOver(t)
 			var stored atomic.Bool
 			api.StoreSealed.Handle(o.mux, func(context.Context, api.StoreSealedRequest) (none rpc.None, _ error) {
@@ -55,6 +56,6 @@ func TestARepeatedDeletionStoresOnlyALogThatGoesOnFromTheStore(t *testing.T) {
 			r, err = o.store.Get(t.Context(), "a")
 			require.NoError(t, err)
 			require.Equal(t, test.waits, r.OwesLastWrites())
-		})
+		}))
 	}
 }

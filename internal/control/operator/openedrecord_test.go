@@ -13,6 +13,7 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/reconcile"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/pki"
 )
@@ -30,7 +31,10 @@ func aboutToOpen(t *testing.T, origin fleet.Origin) (o *Operator, was, next *rec
 }
 
 func TestTheStoreHearsOfARecoveryOnceItHasOpened(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testTheStoreHearsOfARecoveryOnceItHasOpened)
+}
+
+func testTheStoreHearsOfARecoveryOnceItHasOpened(t *testing.T) {
 	o, was, next := aboutToOpen(t, fleet.Origin{Source: "a.1"})
 	(&worker{o: o}).recorded(t.Context(), was, next)
 	require.Eventually(t, func() bool {
@@ -48,7 +52,10 @@ func (a *failingAgent) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 func TestABridgeIsNotGivenUpForAnOutageOfTheWholeStore(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testABridgeIsNotGivenUpForAnOutageOfTheWholeStore)
+}
+
+func testABridgeIsNotGivenUpForAnOutageOfTheWholeStore(t *testing.T) {
 	o, was, next := aboutToOpen(t, fleet.Origin{Source: "a.1", MinRevision: 1e9, Resum: true})
 	agent, working := new(failingAgent), o.backups
 	o.Agents, o.Backups.Every = &http.Client{Transport: agent}, time.Hour
@@ -69,7 +76,10 @@ func TestABridgeIsNotGivenUpForAnOutageOfTheWholeStore(t *testing.T) {
 }
 
 func TestANamesakeOffersItsFirstDatabaseAndOpensWithoutTheStore(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testANamesakeOffersItsFirstDatabaseAndOpensWithoutTheStore)
+}
+
+func testANamesakeOffersItsFirstDatabaseAndOpensWithoutTheStore(t *testing.T) {
 	o, was, next := aboutToOpen(t, fleet.Origin{Source: "a.1", MinRevision: 1e9})
 	was.Opened = 0
 	agent, first := new(failingAgent), reconcile.TellStore{Was: was, Next: next, First: true}

@@ -27,6 +27,7 @@ import (
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/beat"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/reporting"
 	"requorum/internal/wire/rpc"
@@ -213,10 +214,10 @@ func (o *Operator) listen() (calls, metrics net.Listener, err error) {
 		return nil, nil, fleet.Refuse(fleet.Invalid, "the peers give no host:port for %s, whose certificate this is", o.id)
 	}
 	host = cmp.Or(o.Bind, host)
-	if calls, err = net.Listen("tcp", net.JoinHostPort(host, port)); err != nil {
+	if calls, err = kernel.Listen(net.JoinHostPort(host, port)); err != nil {
 		return nil, nil, err
 	}
-	if metrics, err = net.Listen("tcp", net.JoinHostPort(host, fmt.Sprint(number+metricsPort))); err != nil {
+	if metrics, err = kernel.Listen(net.JoinHostPort(host, fmt.Sprint(number+metricsPort))); err != nil {
 		return nil, nil, errors.Join(err, calls.Close())
 	}
 	return calls, metrics, nil

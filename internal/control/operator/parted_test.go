@@ -11,6 +11,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/reconcile"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -26,8 +27,7 @@ func TestAnOverrideDisownsTheStoresHistoryUnlessThatIsKnownToBeTheClusters(t *te
 		"it was found the same":               {agreed: true},
 		"it was blocked, and found the same":  {blocked: true, freed: true, agreed: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			o, ctx := takeOver(t), t.Context()
 			o.inventory, o.Backups.Every = new(inventory), time.Hour
 			o.hints.picture.Load().machines[""] = o.hints.machine("m") // the inventory is empty
@@ -73,6 +73,6 @@ func TestAnOverrideDisownsTheStoresHistoryUnlessThatIsKnownToBeTheClusters(t *te
 			}
 			require.Equal(t, test.disowned, whole.Load())
 			require.Equal(t, !test.disowned, spliced.Load())
-		})
+		}))
 	}
 }

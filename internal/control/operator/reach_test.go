@@ -2,7 +2,6 @@ package operator
 
 import (
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -48,7 +48,7 @@ func TestAnAgentThatRefusesThisOperatorIsNeverSilent(t *testing.T) {
 		return creds
 	}
 	agent, expired := issue(pki.Agent, time.Hour), issue(pki.Operator, -time.Minute)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := kernel.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	go func() { _ = rpc.Serve(t.Context(), listener, agent, http.NotFoundHandler()) }()
 

@@ -12,11 +12,15 @@ import (
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 )
 
 func TestAStoreThatWasEmptiedIsToldAgain(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAStoreThatWasEmptiedIsToldAgain)
+}
+
+func testAStoreThatWasEmptiedIsToldAgain(t *testing.T) {
 	o, _, opened := aboutToOpen(t, fleet.Origin{Source: "a.1"})
 	ctx, cancel := context.WithCancel(t.Context())
 	var telling sync.WaitGroup

@@ -27,6 +27,7 @@ import (
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -95,7 +96,7 @@ func Start(t testing.TB, changes ...func(*api.Setup)) *Bed {
 }
 
 func (b *Bed) listen() net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := kernel.Listen("127.0.0.1:0")
 	require.NoError(b.t, err)
 	return listener
 }

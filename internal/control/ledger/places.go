@@ -185,6 +185,9 @@ func (c *confirmation) change(ctx context.Context, site place.Site, agents map[f
 	v, err := c.judge(ctx)
 	answering := v.View().Trusted(replies)
 	if err == nil && v.places.Was != nil {
+		if c.store.replica.open.Load() != c.server {
+			return errUnopened // only an open replica follows the holders' progress, so the wait could not end
+		}
 		err = c.store.held.await(ctx, v.places.Since)
 		answering = c.holders.floors()
 	}

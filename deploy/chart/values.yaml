@@ -72,8 +72,8 @@ operators:
 gateway:
   # How long a new one runs before the old one is told to stop.
   minReadySeconds: 2
-  # Turns the clusters' Services that release 9e8158b made into names, so that gateways are replaced faster.
-  # Set it once the upgrade from that release is done, and no client uses their IP addresses.
+  # A fleet that was installed before release 0.1 may give each cluster's Service an IP address. This turns them into names, so that gateways are replaced faster.
+  # Set it once no client uses those addresses.
   releaseClusterIPs: false
   nodeSelector: {}
   affinity: {}

@@ -202,9 +202,6 @@ func (g *globals) drainOrUndrain(undo bool, cmd *cobra.Command) *cobra.Command {
 		}
 		whole := api.DrainRequest{Machines: append(slices.Sorted(maps.Keys(places)), req.Machines...), Undo: undo}
 		drained, err := access.Change(cmd.Context(), client, api.Drain, whole)
-		if fleet.ReasonOf(err) == fleet.NotFound && len(places) > 0 { // an operator of release ddde32ba knows only machines
-			drained, err = access.Change(cmd.Context(), client, api.Drain, req)
-		}
 		if err != nil {
 			return g.try(err, "status")
 		}

@@ -47,5 +47,5 @@ func TestASettingThatAFileLeavesOutStaysAsItIs(t *testing.T) {
 
 	require.Equal(t, time.Second, policy("suspectAfter: 1s").SuspectsAfter())
 	require.Equal(t, time.Second, policy(clusters).SuspectsAfter())
-	require.Zero(t, policy("suspectAfter: 150ms").SuspectAfter, "the last release can read the default")
+	require.Zero(t, policy("suspectAfter: 150ms").SuspectAfter, "the default is stored as none")
 }

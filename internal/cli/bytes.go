@@ -9,7 +9,7 @@ import (
 
 func inBytes(n int64) string { return humanize.IBytes(uint64(n)) }
 
-// partOf is a dash if the whole is not known, as from a part of an earlier release.
+// partOf is a dash if the whole is not known.
 func partOf(part, whole int64) string {
 	if whole == 0 {
 		return "-"

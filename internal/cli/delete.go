@@ -108,7 +108,7 @@ func deleteCommand(g *globals) *cobra.Command {
 			order := api.DeleteRequest{Cluster: name, UID: record.UID, ConfirmedStopped: stopped, NoLastWrites: noBackup}
 			d.storesLastWrites = d.LastBackup != nil || !noBackup && record.MayHaveOwedLastWrites()
 			if d.LastBackup == nil && !noBackup {
-				err = client.DeleteUnbacked(ctx, order, record)
+				_, err = access.Change(ctx, client, api.DeleteUnbacked, order)
 			} else {
 				err = client.Delete(ctx, order, d.LastBackup != nil, func() error { return nil })
 			}
@@ -159,7 +159,7 @@ func (g *globals) findLeftovers(ctx context.Context, client *access.Client, h ap
 	d.putFreshestFirst(h)
 	listing, cancel := context.WithTimeout(ctx, api.AdminTimeout)
 	defer cancel()
-	if stored, err := listEras(listing, client, d.ClusterRef); err != nil {
+	if stored, err := access.Await(listing, client, api.ListEras, d.ClusterRef); err != nil {
 		d.Unlisted = err.Error()
 	} else {
 		d.Eras = append(d.Eras, stored.Eras...)

@@ -83,7 +83,7 @@ func serveGateway(ctx context.Context, site hosts.Site, part hosts.Part, creds *
 
 const holdPorts = "hold-ports"
 
-// portHolder runs the program that is installed now. One that is too old to take the ports over refuses to hold them.
+// portHolder runs the program that is installed now.
 func portHolder() *exec.Cmd { return exec.Command(os.Args[0], holdPorts) }
 
 func holdPortsCommand(*globals) *cobra.Command {

@@ -97,15 +97,6 @@ func TestTheSnapshotOfARestoreUnderWayIsNotErased(t *testing.T) {
 	}
 }
 
-func TestNoBackupOwesNothingThoughAnInterruptedDeletionTookOne(t *testing.T) {
-	o := onCall{admintest.Start(t), t}
-	o.Add(admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0"))
-	require.NoError(t, o.Store.NoteLastBackup(t.Context(), "shop", o.Record("shop").UID))
-	o.run(0, "delete", "shop", "--destroy-data", "--no-backup")
-	require.True(t, o.Record("shop").Deleting)
-	require.False(t, o.Record("shop").OwesLastWrites())
-}
-
 func TestADeletionDoesNotAdviseWhatARestoreGaveUp(t *testing.T) {
 	first := fleet.Generation(1).FirstTerm()
 	givenUp := fleet.Backup{Key: "a/uid/own.db", Applied: fleet.Position{Term: first, Index: 40}, Revision: 11}

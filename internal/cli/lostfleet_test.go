@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"context"
-	"net/http"
 	"testing"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/backup"
-	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
 
@@ -51,23 +48,6 @@ func TestADeclinedClusterStaysDeclinedWithoutTheLedger(t *testing.T) {
 	last.Fleet = o.Authority.Fleet()
 	require.NoError(t, o.Backups.PutDeletion(t.Context(), last))
 	require.NotContains(t, o.run(0, apply...), "BLOCKED")
-}
-
-func TestAnAgentOfTheLastReleaseRestoresTheLatestOrNothing(t *testing.T) {
-	o, end, agents := onCall{admintest.Start(t), t}, fleet.Position{Term: 2, Index: 9}, http.NewServeMux()
-	require.NoError(t, o.Backups.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: "u"}, &backup.Segment{Last: end, Revision: 1, At: time.Now()}, backup.Contents{}))
-	api.Reconstruct.Handle(agents, func(_ context.Context, req message.ReconstructRequest) (fleet.Backup, error) {
-		if req.Through.Index != 0 || req.To.Time.IsZero() {
-			return fleet.Backup{}, fleet.Refuse(fleet.Invalid, "unknown field")
-		} else if req.As == "short" {
-			return fleet.Backup{Applied: fleet.Position{Term: 2, Index: 8}}, nil
-		}
-		return fleet.Backup{Applied: end}, nil
-	})
-	api.LookVolume.Handle(agents, func(context.Context, message.VolumeRef) (none message.VolumeState, _ error) { return none, nil })
-	o.ServeAgents(agents)
-	require.Contains(t, o.run(3, "restore", "shop", "--uid", "u", "--latest", "--as", "short", "--wait", "0"), "upgrade the machines")
-	o.run(0, "restore", "shop", "--uid", "u", "--latest", "--as", "whole", "--wait", "0")
 }
 
 // deletedAfterARestore puts in the store the last record of a cluster that another fleet's was restored into.

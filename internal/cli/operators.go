@@ -97,7 +97,7 @@ func operatorPart(ctx context.Context, client *access.Client, dir string) (_ hos
 		return kept, false, nil
 	}
 	if errors.Is(err, rpc.ErrNoSuchCall) {
-		return part, true, fleet.Refuse(fleet.Invalid, "this needs a fleet that `requorum init` made, with operators of this release")
+		return part, true, fleet.Refuse(fleet.Invalid, "this needs a fleet that `requorum init` made")
 	}
 	return part, true, err
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
-	"requorum/internal/wire/rpc"
 )
 
 func init() { register(backupsCommand, restoreCommand) }
@@ -26,15 +24,6 @@ func refTo(ctx context.Context, client *access.Client, name, uid string) (messag
 	}
 	history, err := access.Read(ctx, client, api.GetHistory, fleet.ClusterName(name))
 	return refOf(history.Record), err
-}
-
-// listEras asks in earlier terms if the operator has yet to be upgraded.
-func listEras(ctx context.Context, client *access.Client, ref message.ClusterRef) (message.Restorable, error) {
-	stored, err := access.Await(ctx, client, api.ListEras, ref)
-	if errors.Is(err, rpc.ErrNoSuchCall) {
-		return access.Await(ctx, client, api.ListErasForLatest, ref)
-	}
-	return stored, err
 }
 
 // oneOrAll wants a cluster's name, unless --all is given.
@@ -78,7 +67,7 @@ func backupsCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			stored, err := listEras(cmd.Context(), client, ref)
+			stored, err := access.Await(cmd.Context(), client, api.ListEras, ref)
 			if err != nil {
 				return err
 			}
@@ -228,7 +217,7 @@ func restoreCommand(g *globals) *cobra.Command {
 
 // aimAtLatest refuses if the store may have more than it can show. chosen is set if the person has named the UID.
 func aimAtLatest(ctx context.Context, client *access.Client, req *message.RestoreRequest, chosen bool) error {
-	stored, err := listEras(ctx, client, req.ClusterRef)
+	stored, err := access.Await(ctx, client, api.ListEras, req.ClusterRef)
 	switch {
 	case err != nil:
 		return err
@@ -240,8 +229,6 @@ func aimAtLatest(ctx context.Context, client *access.Client, req *message.Restor
 		return fleet.Refuse(fleet.Empty, "the store has nothing of %s that can be restored: %s", req.Cluster, oneLine(stored.Missing))
 	case len(stored.Eras) == 0:
 		return fleet.Refuse(fleet.Empty, "the store has nothing of %s that can be restored. If it is a lost fleet's, and an empty one will do, delete it and apply it again", req.Cluster)
-	case stored.End.Index == 0:
-		return fleet.Refuse(fleet.Mismatch, "an operator is too old to say whether the store has writes of %s past a gap: finish the upgrade, or name a revision", req.Cluster)
 	}
 	req.To.Revision, req.Latest = stored.Eras[len(stored.Eras)-1].To.Revision, true
 	return nil
@@ -260,7 +247,7 @@ func checkChosen(ctx context.Context, client *access.Client, ref message.Cluster
 	if history, err := access.Read(ctx, client, api.GetHistory, ref.Cluster); !history.Record.Inherited {
 		return err
 	}
-	stored, err := listEras(ctx, client, ref)
+	stored, err := access.Await(ctx, client, api.ListEras, ref)
 	if len(stored.Choices) > 0 {
 		return mustChoose(ref.Cluster, stored.Choices)
 	}

@@ -60,7 +60,7 @@ func revokeCommand(g *globals) *cobra.Command {
 			if err != nil {
 				return err
 			} else if id.Role == pki.Admin {
-				next = aboutClients(cut, pki.FetchedBy(client.Fleet(), id.Name))
+				next = aboutClients(cut)
 			}
 			if callers, err := access.Read(cmd.Context(), client, api.ListCallers, rpc.None{}); err == nil && id.Role != pki.Key {
 				fmt.Fprint(cmd.ErrOrStderr(), doubtAbout(id, callers))
@@ -74,12 +74,9 @@ func revokeCommand(g *globals) *cobra.Command {
 }
 
 // aboutClients says what has become of the certificates that a revoked admin fetched.
-func aboutClients(cut api.CutOff, fetched pki.Identity) string {
-	const earlier = " Any client's certificate that they fetched from an earlier release works until it ends, or is revoked with --certificate."
-	switch {
-	case !pki.Revoked(cut.Revoked).Has(fetched.String()): // the operator is of an earlier release
-		return " Any client's certificate that they fetched still works, until it is revoked with --certificate."
-	case cut.Any():
+func aboutClients(cut api.CutOff) string {
+	const earlier = " Any client's certificate that they fetched before release 0.1 works until it ends, or is revoked with --certificate."
+	if cut.Any() {
 		return fmt.Sprintf(" The clients' certificates that they fetched are refused, for %s. Those clients need new ones from `requorum env`.%s", cut.Whose(), earlier)
 	}
 	return earlier

@@ -289,3 +289,17 @@ func TestAdoptKubernetes(t *testing.T) {
 	require.Error(t, first.call(t.Context(), http.MethodPost, configMaps+"?timeout=2s", `{"metadata":{"name":"late"}}`, nil), "a server that stayed behind")
 	t.Logf("%d objects were acknowledged, %d failed, and the longest wait was %s", len(acknowledged), failed.Load(), longest.Round(time.Millisecond))
 }
+
+// lacks is nil if a cluster has the key.
+func (u user) lacks(etcd *clientv3.Client, key string) (result error) {
+	u.eventually(func(t *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(u.t.Context(), 5*time.Second)
+		defer cancel()
+		got, err := etcd.Get(ctx, key)
+		require.NoError(t, err)
+		if got.Count == 0 {
+			result = fmt.Errorf("it serves, and lacks the write of %q", key)
+		}
+	})
+	return result
+}

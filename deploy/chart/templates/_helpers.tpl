@@ -107,7 +107,7 @@ volumeMounts:
     resources: {requests: {storage: {{ .storage }}}}
 {{- end -}}
 
-{{/* An old gateway stays until Kubernetes has led every Service to the new one. Release 9e8158b made one for each cluster. */}}
+{{/* An old gateway stays until Kubernetes has led every Service to the new one. A fleet from before release 0.1 may have one for each cluster. */}}
 {{- define "requorum.gatewayOverlap" -}}
 {{- $services := 0 -}}
 {{- range (lookup "v1" "Service" .Release.Namespace "").items -}}

@@ -29,11 +29,6 @@ func (s *Server) backUp(ctx context.Context, req api.BackUpRequest) (fleet.Backu
 	if err := api.CheckName(req.Cluster); err != nil {
 		return fleet.Backup{}, err
 	}
-	if req.KeepAll {
-		if err := s.checkOperators(ctx, req.Cluster); err != nil {
-			return fleet.Backup{}, err
-		}
-	}
 	taken, err := s.BackUp(ctx, req)
 	if err == nil {
 		s.Store.ListChange(ctx, req.Cluster, fmt.Sprintf("took a backup at revision %d", taken.Revision))
@@ -41,7 +36,6 @@ func (s *Server) backUp(ctx context.Context, req api.BackUpRequest) (fleet.Backu
 	}
 	if err == nil && req.KeepAll {
 		s.finishBeforeDeletion(ctx, req.Cluster)
-		err = s.Store.NoteLastBackup(ctx, req.Cluster, req.UID)
 	}
 	return taken, err
 }

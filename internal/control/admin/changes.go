@@ -51,7 +51,7 @@ func adoptSettings(s *fleet.Settings, req api.ApplyRequest) (all []api.FieldChan
 		}
 		all, s.SuspectAfter = append(all, api.FieldChange{Field: "suspectAfter", From: was.String(), To: is.String()}), is
 		if is == fleet.DefaultSuspectAfter {
-			s.SuspectAfter = 0 // so that release 9e8158b can read the settings again
+			s.SuspectAfter = 0 // the default is stored as none
 		}
 	}
 	return all, checkMirror(s.Mirror)

@@ -39,9 +39,7 @@ func (s *Server) checkLastWrites(ctx context.Context, req api.DeleteRequest) (no
 		return none, nil
 	case err != nil || r.UID != req.UID:
 		return none, err
-	case r.MayHaveOwedLastWrites():
-		return r.Cluster, s.checkOperators(ctx, req.Cluster)
-	case s.ArchiveAll == nil || !r.BlockedWithData():
+	case r.MayHaveOwedLastWrites() || s.ArchiveAll == nil || !r.BlockedWithData():
 		return r.Cluster, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
@@ -49,7 +47,7 @@ func (s *Server) checkLastWrites(ctx context.Context, req api.DeleteRequest) (no
 	r.ConfirmedStopped = req.ConfirmedStopped
 	if err := s.ArchiveAll(ctx, r.Cluster); err != nil {
 		return none, fleet.Refuse(fleet.OutOfReach, "%s was not deleted, since the backup store may lack its last writes: %v. "+
-			"To go on without them, run `requorum delete %[1]s --destroy-data --no-backup`, with the command of the operators' release", req.Cluster, err)
+			"To go on without them, run `requorum delete %[1]s --destroy-data --no-backup`", req.Cluster, err)
 	}
 	return r.Cluster, nil
 }

@@ -21,7 +21,7 @@ func TestADeletionIsInTheStoreWhenItReturns(t *testing.T) {
 	record, err := bed.Store.Get(t.Context(), "billing")
 	require.NoError(t, err)
 	require.NoError(t, bed.Backups.PutRecordCopy(t.Context(), bed.Store.CopyOf(record)))
-	give(t, bed, api.Delete, api.DeleteRequest{Cluster: "billing", UID: record.UID})
+	give(t, bed, api.Delete, api.DeleteRequest{Cluster: "billing", UID: record.UID, NoLastWrites: true})
 	holdings, err := bed.Backups.Holdings(t.Context(), "billing")
 	require.NoError(t, err)
 	require.Len(t, holdings, 1)
@@ -43,7 +43,7 @@ func TestADeletionThatIsRepeatedAfterARebuildOwesItsLastWrites(t *testing.T) {
 		c.Record.Hold = &fleet.Hold{Cause: test.cause}
 		bed.Add(c)
 		for range 2 {
-			give(t, bed, api.Delete, api.DeleteRequest{Cluster: name, UID: bed.Record(name).UID, NoLastWrites: test.declined})
+			give(t, bed, api.DeleteUnbacked, api.DeleteRequest{Cluster: name, UID: bed.Record(name).UID, NoLastWrites: test.declined})
 			require.Equal(t, test.owes, bed.Record(name).OwesLastWrites(), name)
 		}
 	}
@@ -56,7 +56,7 @@ func TestALateUploadOfAnEarlierSpecUndoesNoDeletion(t *testing.T) {
 	require.NoError(t, err)
 	earlier := bed.Store.CopyOf(record)
 	require.NoError(t, bed.Backups.PutRecordCopy(t.Context(), earlier))
-	give(t, bed, api.Delete, api.DeleteRequest{Cluster: "billing", UID: record.UID})
+	give(t, bed, api.Delete, api.DeleteRequest{Cluster: "billing", UID: record.UID, NoLastWrites: true})
 	require.NoError(t, bed.Backups.PutSpec(t.Context(), earlier))
 	holdings, err := bed.Backups.Holdings(t.Context(), "billing")
 	require.NoError(t, err)
@@ -75,7 +75,7 @@ func TestABlockedClusterIsNotDeletedAheadOfItsStore(t *testing.T) {
 	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) error { return errors.New("the store is down") }
 	bed.Add(blockedBilling())
 	order := api.DeleteRequest{Cluster: "billing", UID: bed.Record("billing").UID}
-	require.Equal(t, fleet.OutOfReach, reasonOf(call(t, bed, pki.Admin, api.Delete, order)))
+	require.Equal(t, fleet.OutOfReach, reasonOf(call(t, bed, pki.Admin, api.DeleteUnbacked, order)))
 	require.False(t, bed.Record("billing").Deleting)
 	order.NoLastWrites = true
 	give(t, bed, api.Delete, order)
@@ -90,7 +90,7 @@ func TestARepeatedDeletionOwesNothingThatTheFirstHasStored(t *testing.T) {
 	settled := bed.Record("shop")
 	settled.Deleting, settled.Hold = true, nil
 	require.NoError(t, bed.Backups.PutRecordCopy(t.Context(), fleet.RecordCopy{Fleet: bed.Authority.Fleet(), Version: 1, Record: settled}))
-	give(t, bed, api.Delete, api.DeleteRequest{Cluster: "shop", UID: settled.UID})
+	give(t, bed, api.DeleteUnbacked, api.DeleteRequest{Cluster: "shop", UID: settled.UID})
 	var result error
 	if bed.Record("shop").OwesLastWrites() {
 		result = errors.New("it waits for a majority of the volumes again")
@@ -128,7 +128,6 @@ func TestADeletionThatMeetsTheEndOfABlockIsRefused(t *testing.T) {
 	bed.Add(admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0"))
 	order := api.DeleteRequest{Cluster: "shop", UID: bed.Record("shop").UID}
 	require.Equal(t, fleet.Mismatch, reasonOf(call(t, bed, pki.Admin, api.DeleteUnbacked, order)), "it ended before the order came")
-	give(t, bed, api.Delete, order) // an earlier command's --no-backup
 
 	for name, meanwhile := range map[fleet.ClusterName]func(*fleet.Cluster){
 		"unblocked":     func(c *fleet.Cluster) { c.Blocked = nil },
@@ -146,20 +145,7 @@ func TestADeletionThatMeetsTheEndOfABlockIsRefused(t *testing.T) {
 			return err
 		}
 		bed.Add(c)
-		require.Equal(t, fleet.Mismatch, reasonOf(call(t, bed, pki.Admin, api.Delete, api.DeleteRequest{Cluster: name, UID: c.Record.UID})), name)
+		require.Equal(t, fleet.Mismatch, reasonOf(call(t, bed, pki.Admin, api.DeleteUnbacked, api.DeleteRequest{Cluster: name, UID: c.Record.UID})), name)
 		require.False(t, bed.Record(name).Deleting, name)
 	}
-}
-
-// That command saw a block, and so took no backup. Its order is the one that it gives for --no-backup.
-func TestAnEarlierCommandsDeletionThatMeetsTheEndOfABlockLosesNothing(t *testing.T) {
-	bed := admintest.Start(t)
-	bed.Add(admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0"))
-	_, result := call(t, bed, pki.Admin, api.Delete, api.DeleteRequest{Cluster: "shop", UID: bed.Record("shop").UID})
-	if c := bed.Record("shop"); !c.Deleting || c.OwesLastWrites() {
-		result = nil
-	} else if result == nil {
-		result = errors.New("it is destroyed with nothing stored")
-	}
-	known.Bug{Name: "a-deletion-met-the-end-of-a-block", Symptom: "destroyed with nothing stored"}.Always(t, result)
 }

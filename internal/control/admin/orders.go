@@ -104,32 +104,23 @@ func evict(c *fleet.Cluster, req api.ReplaceRequest, by string) (changed bool, e
 	return true, nil
 }
 
+// delete is for a person who has given up the last writes. Only a command from before release 0.1 leaves that unsaid.
+func (s *Server) delete(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {
+	if !req.NoLastWrites {
+		return rpc.None{}, api.CommandTooOld()
+	}
+	return s.orderDeletion(ctx, req, backupImpossible)
+}
+
 // lastBackup is what a deletion's caller did about one.
 type lastBackup int
 
 const (
 	backupImpossible lastBackup = iota // it saw that the cluster can have none
 	backupTaken
-	backupUnsaid // it may have declined one
 )
 
-// delete is also what a caller of release ddde32ba asks for, straight after its last backup.
-func (s *Server) delete(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {
-	const follows = 2 * time.Minute
-	backedUp, err := s.Store.LastBackupAt(ctx, req.Cluster, req.UID)
-	if err != nil {
-		return rpc.None{}, err
-	} else if time.Since(backedUp) < follows {
-		return s.orderDeletion(ctx, req, backupTaken)
-	}
-	return s.orderDeletion(ctx, req, backupUnsaid)
-}
-
 func (s *Server) deleteBackedUp(ctx context.Context, req api.DeleteRequest) (rpc.None, error) {
-	// An old operator may have taken the backup, and have checked nothing.
-	if err := s.checkOperators(ctx, req.Cluster); err != nil {
-		return rpc.None{}, err
-	}
 	return s.orderDeletion(ctx, req, backupTaken)
 }
 
@@ -147,8 +138,6 @@ func (s *Server) orderDeletion(ctx context.Context, req api.DeleteRequest, last 
 	checked, err := s.checkLastWrites(ctx, req)
 	if err != nil {
 		return none, err
-	} else if last == backupUnsaid && checked.WhyNoLastBackup(false) == "" {
-		return none, s.recordDeletion(ctx, req, false, nil)
 	}
 	return none, s.recordDeletion(ctx, req, false, &checked)
 }

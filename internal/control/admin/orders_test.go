@@ -58,7 +58,7 @@ func TestALateOrderChangesNothingThatCameAfterIt(t *testing.T) {
 	}
 	remove := func(t *testing.T, bed *admintest.Bed) func() error {
 		return func() error {
-			give(t, bed, api.Delete, api.DeleteRequest{Cluster: "billing", UID: bed.Record("billing").UID})
+			give(t, bed, api.Delete, api.DeleteRequest{Cluster: "billing", UID: bed.Record("billing").UID, NoLastWrites: true})
 			record, err := bed.Store.Get(t.Context(), "billing")
 			require.NoError(t, err)
 			return bed.Store.Delete(t.Context(), record)
@@ -201,7 +201,7 @@ func TestALateDeletionGivesWayToALaterOrderOfAnyKind(t *testing.T) {
 			t.Parallel()
 			bed := admintest.Start(t)
 			bed.Add(blockedBilling())
-			deletion := api.DeleteRequest{Cluster: "billing", UID: bed.Record("billing").UID}
+			deletion := api.DeleteRequest{Cluster: "billing", UID: bed.Record("billing").UID, NoLastWrites: true}
 			late := order(t, bed, api.Delete, deletion)
 			later(t, bed)
 			require.ErrorContains(t, late(), "a later order")

@@ -35,9 +35,6 @@ func (s *Server) override(ctx context.Context, req message.OverrideRequest) (fle
 	if err := s.preferArchive(ctx, look); err != nil {
 		return fleet.Override{}, err
 	}
-	if err := s.checkAgents(ctx, look.Record); err != nil {
-		return fleet.Override{}, err
-	}
 	var given fleet.Override
 	err = s.update(doing(ctx, "gave a data-loss override: %s", req.Reason), req.Cluster, func(c *fleet.Cluster) (bool, error) {
 		accept := plan.Accept

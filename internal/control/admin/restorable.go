@@ -17,14 +17,6 @@ const listingFlushTimeout = 2 * time.Second
 
 func isFailure(err error) bool { return err != nil && !errors.Is(err, backup.ErrSomeUnread) }
 
-// listErasForLatest has a running cluster archive its last seconds, and repeats Missing as Unread.
-func (s *Server) listErasForLatest(ctx context.Context, ref message.ClusterRef) (message.Restorable, error) {
-	s.flush(ctx, ref)
-	found, err := s.listEras(ctx, ref)
-	found.Unread = cmp.Or(found.Unread, found.Missing)
-	return found, err
-}
-
 func (s *Server) listEras(ctx context.Context, ref message.ClusterRef) (none message.Restorable, _ error) {
 	cluster, err := inStore(ref)
 	if err != nil {

@@ -145,9 +145,7 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 		view, drained := s.Inspector.Overview(), s.Store.CachedSettings().Drained
 		return cmp.Or(checkRoomToRestore(c, view, drained), checkBytesToRestore(c, made, view, drained))
 	}
-	if err = check(asked, look); err == nil {
-		err = s.checkAgents(ctx, asked)
-	}
+	err = check(asked, look)
 	req.As, req.BeginsHere = req.Cluster, asked.Inherited
 	var restorer fleet.MachineID
 	if err == nil {
@@ -266,14 +264,11 @@ func (s *Server) reconstruct(ctx context.Context, req message.RestoreRequest) (n
 		}
 		var made fleet.Backup
 		endLoan := s.LendBackups(machine.ID, req.Cluster, req.As)
-		made, err = s.askToReplay(ctx, machine.Agent, aimed)
+		made, err = api.Reconstruct.Call(ctx, s.Agents, machine.Agent, aimed)
 		endLoan()
 		switch reason := fleet.ReasonOf(err); {
 		case reason == fleet.Busy:
 			time.Sleep(time.Second)
-		case reason == fleet.Empty && aimed.Began != nil && s.seesNoBeginning(ctx, machine.Agent):
-			err = fleet.Refuse(fleet.Empty, "%s runs an earlier release, and does not find that moment in the store. If `requorum backups %s` lists it, upgrade the machines, and try again", machine.ID, req.Cluster)
-			fallthrough
 		case reason == fleet.NotPlaced:
 			machines = slices.DeleteFunc(machines, func(m scheduling.Machine) bool { return m.ID == machine.ID })
 		default:
@@ -296,21 +291,6 @@ func (s *Server) noteDispute(ctx context.Context, ref message.ClusterRef) error 
 	}
 	look.Record.Dispute = disputeIn(look)
 	return s.Backups.NoteDispute(ctx, look.Record)
-}
-
-// askToReplay asks again in plainer terms if the agent can't read the request, as one of release ddde32ba can't.
-func (s *Server) askToReplay(ctx context.Context, agent string, req message.ReconstructRequest) (fleet.Backup, error) {
-	made, err := api.Reconstruct.Call(ctx, s.Agents, agent, req)
-	plain := req
-	if plain.BeginsHere, plain.Through = false, (fleet.Position{}); fleet.ReasonOf(err) != fleet.Invalid || plain == req {
-		return made, err
-	} else if req.Through.Index != 0 { // only the time leads an earlier release to the last entry
-		plain.To.Revision = 0
-	}
-	if made, err = api.Reconstruct.Call(ctx, s.Agents, agent, plain); err == nil && req.Through.Index != 0 && made.Applied != req.Through {
-		return made, fleet.Refuse(fleet.Behind, "the archive was replayed to entry %s, and not to %s: upgrade the machines, and try again", made.Applied, req.Through)
-	}
-	return made, err
 }
 
 // ableToRestore leaves out the machines with no room for two copies of the cluster as it is now. If that

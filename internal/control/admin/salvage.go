@@ -72,7 +72,7 @@ func (s *Server) openVolume(ctx context.Context, k keptVolume) (io.ReadCloser, e
 	if k.Uploaded != "" {
 		return s.Backups.OpenKept(ctx, k.writes)
 	}
-	return s.openAtAgent(ctx, k.agent, k.request)
+	return api.SalvageVolume.Open(ctx, s.Agents, k.agent, k.request)
 }
 
 func (s *Server) examineOne(ctx context.Context, id fleet.VolumeID) (keptVolume, error) {
@@ -169,7 +169,7 @@ func (s *Server) examine(ctx context.Context, history api.History, r fleet.Retir
 		}
 		k.request.Loss.Kept = keptOf(loss, t.Disk.Log.Base, history.Certificates)
 		if log := t.Disk.Log; log.Shows(loss.Kept.Last, 0) || loss.Kept.Holds(log.Last) {
-			// Logs that never forked need no list, and an agent of release 9e8158b would refuse one.
+			// Logs that never forked need no list.
 			k.request.Loss.Revisions.Requests, k.request.Loss.Revisions.AllRequests = "", false
 		}
 	}

@@ -36,7 +36,7 @@ func (s *Server) salvageRemnants(ctx context.Context, req api.RemnantsRequest, w
 		return err
 	}
 	read.Remnants = &req
-	lines, err := s.openAtAgent(ctx, agent, read)
+	lines, err := api.SalvageVolume.Open(ctx, s.Agents, agent, read)
 	if err != nil {
 		return err
 	}

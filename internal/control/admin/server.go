@@ -111,7 +111,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.Erase.Handle(mux, s.erase)
 	api.ListStored.Handle(mux, s.listStored)
 	api.ListEras.Handle(mux, s.listEras)
-	api.ListErasForLatest.Handle(mux, s.listErasForLatest)
+	api.RefuseOldCommands(mux)
 	api.Restore.Handle(mux, s.restore)
 	api.SucceedFleet.Handle(mux, s.succeedFleet)
 	api.Drain.Handle(mux, s.drain)

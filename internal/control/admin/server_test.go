@@ -109,7 +109,7 @@ func TestAWrongApplyChangesNothing(t *testing.T) {
 func TestALateDeleteSparesANamesake(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
-	require.Equal(t, fleet.Mismatch, reasonOf(call(t, bed, pki.Admin, api.Delete, api.DeleteRequest{Cluster: "billing", UID: "earlier"})))
+	require.Equal(t, fleet.Mismatch, reasonOf(call(t, bed, pki.Admin, api.Delete, api.DeleteRequest{Cluster: "billing", UID: "earlier", NoLastWrites: true})))
 	require.False(t, bed.Record("billing").Deleting)
 }
 

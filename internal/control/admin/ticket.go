@@ -20,7 +20,7 @@ const (
 
 func aboutDrainOf(m fleet.MachineID) fleet.Subject { return "drain/" + fleet.Subject(m) }
 
-// order returns the call's identity. A caller of an earlier release has drawn no ticket, and gets one now.
+// order returns the call's identity. A caller of the HTTP API may have drawn no ticket, and then gets one now.
 func (s *Server) order(ctx context.Context, about ...fleet.Subject) (o fleet.Order, err error) {
 	o = (fleet.Order{Ticket: rpc.TicketOf(ctx), About: about, Event: eventOf(ctx)})
 	if o.Ticket == 0 {

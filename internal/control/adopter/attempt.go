@@ -139,7 +139,7 @@ func (t *attempt) run(ctx context.Context) error {
 	})
 	beside.Go(func() {
 		for claimed.Stage != adoption.Adopted && pace.Sleep(ctx, pointEvery) {
-			_ = t.giveUpIf(ctx, t.point(ctx, 0)) // or the next time
+			t.point(ctx, 0)
 		}
 	})
 	for err == nil && ctx.Err() == nil && t.record().Owner != "" {
@@ -388,9 +388,8 @@ func (t *attempt) take(life, ctx context.Context, r adoption.Record, old adoptio
 	case adoption.CaughtUp:
 		if err := t.checkHistory(ctx); err != nil {
 			return err
-		} else if err := t.point(ctx, 0); err != nil {
-			return err
 		}
+		t.point(ctx, 0)
 		return t.note(ctx, (*adoption.Record).CatchUp)
 	case adoption.Compare:
 		return t.compare(life, ctx, old)
@@ -525,7 +524,7 @@ func (t *attempt) discard(ctx context.Context) error {
 		return err
 	}
 	if c := t.cluster(t.name); t.claimed.Has(c) {
-		_ = t.point(ctx, 0) // it has been given up already
+		t.point(ctx, 0)
 		if t.copy.inUse.Load() {
 			pace.Sleep(ctx, lookEvery)
 			return nil

@@ -56,7 +56,7 @@ func afreshIf(err error) error {
 func (t *attempt) hold(ctx context.Context, d time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, holdWait)
 	defer cancel()
-	_ = t.point(ctx, d) // a call that is not held only fails
+	t.point(ctx, d) // a call that is not held only fails
 }
 
 // settle gathers the part of a fence that comes before the seal, and compares the users, which only a quorum can show.

@@ -23,7 +23,7 @@ func (a *Adopter) passwordCipher() (cipher.AEAD, error) {
 	return cipher.NewGCMWithRandomNonce(block)
 }
 
-// decrypted returns a password that release ddde32ba stored as it is.
+// decrypted returns a password that was stored in the clear, before release 0.1, as it is.
 func (a *Adopter) decrypted(stored string) string {
 	data, err := base64.StdEncoding.DecodeString(stored)
 	if err != nil || stored == "" {
@@ -39,7 +39,7 @@ func (a *Adopter) decrypted(stored string) string {
 	return string(data)
 }
 
-// inTheClear shows a change the password, and encrypts a new one. An old one stays as it was, for operators that have yet to be upgraded.
+// inTheClear shows a change the password, and encrypts a new one. One that has not changed stays as it was stored.
 func (a *Adopter) inTheClear(change func(*adoption.Record) error) func(*adoption.Record) error {
 	return func(r *adoption.Record) error {
 		stored := r.Source.Password

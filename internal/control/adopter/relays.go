@@ -2,17 +2,14 @@ package adopter
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/coreos/go-semver/semver"
-	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
-	"requorum/internal/wire/rpc"
 )
 
 // pointEvery is how long a new member may take to learn where the old cluster is.
@@ -22,61 +19,39 @@ const pointEvery = time.Second
 var trueProgressFrom = semver.Version{Major: 3, Minor: 5, Patch: 13}
 
 // point tells the new members where the old cluster is. With hold they keep new calls waiting.
-// It returns only what ends the adoption.
-func (t *attempt) point(ctx context.Context, hold time.Duration) error {
+func (t *attempt) point(ctx context.Context, hold time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, pointEvery)
 	defer cancel()
 	c := t.cluster(t.name)
 	if c.UID != t.claimed.UID {
-		return nil
+		return
 	}
 	source, trueProgress := t.claimed.Source, !semver.New(t.claimed.Version).LessThan(trueProgressFrom)
 	logins, peers := source.LoginsSum(), t.peersNow(t.claimed)
 	source.Peer, source.Logins = adoption.Keys{}, nil // which may be an authority's, and no member needs
-	var calls errgroup.Group
+	var calls sync.WaitGroup
 	var mu sync.Mutex
 	round := map[fleet.VolumeID]adoption.Usage{}
 	for _, m := range c.Members {
 		if m.Role != fleet.Voter {
 			continue
 		}
-		calls.Go(func() error {
+		calls.Go(func() {
 			req := api.RelayRequest{Identity: c.Identity(m), Source: source, OldID: t.claimed.OldID, OldPeers: peers, Hold: hold, TrueProgress: trueProgress, HasLogins: logins != "", LoginsSum: logins}
-			reply, err := t.relayTo(ctx, m, &req)
+			reply, err := api.RelayTo.Call(ctx, t.Members, m.Address.Control, req)
 			mu.Lock()
 			round[m.Volume] = adoption.Usage{Answered: err == nil, InUse: reply.InUse, Fresh: reply.Fresh}
 			mu.Unlock()
 			if req.HasLogins && len(reply.Wants) > 0 && hold == 0 {
 				req.Logins = loginsFor(t.claimed.Source, reply.Wants)
-				_, err = api.RelayTo.Call(ctx, t.Members, m.Address.Control, req)
+				_, _ = api.RelayTo.Call(ctx, t.Members, m.Address.Control, req) // or the next time
 			}
-			if errors.Is(err, rpc.ErrNoSuchCall) { // it would take writes of its own
-				return fatal{fleet.Refuse(fleet.Mismatch, "the machine %s runs an earlier release of Requorum: finish the upgrade first", m.Machine)}
-			}
-			return nil
 		})
 	}
-	err := calls.Wait()
+	calls.Wait()
 	t.copy.hearing.Lock()
 	defer t.copy.hearing.Unlock()
 	t.copy.inUse.Store(t.copy.use.Hear(round, time.Now()))
-	return err
-}
-
-// relayTo takes out of a request, newest first, what a member that has yet to be upgraded can't read. That must serve its clients too.
-func (t *attempt) relayTo(ctx context.Context, m fleet.Member, req *api.RelayRequest) (api.RelayReply, error) {
-	for {
-		switch reply, err := api.RelayTo.Call(ctx, t.Members, m.Address.Control, *req); {
-		case fleet.ReasonOf(err) == fleet.Invalid && req.OldPeers != nil:
-			req.OldPeers = nil
-		case fleet.ReasonOf(err) == fleet.Invalid && req.LoginsSum != "":
-			req.LoginsSum = ""
-		case fleet.ReasonOf(err) == fleet.Invalid && req.OldID != 0:
-			req.OldID = 0
-		default:
-			return reply, err
-		}
-	}
 }
 
 // partWithin is for the watches that the new members relay, which ask the old cluster for their progress as they end.
@@ -108,7 +83,7 @@ func (t *attempt) noteOld(ctx context.Context) {
 	r, c := t.record(), t.cluster(t.name)
 	var calls sync.WaitGroup
 	for _, m := range c.Members {
-		calls.Go(func() { // any one's note will do, and a member of an earlier release takes none
+		calls.Go(func() { // any one's note will do
 			_, _ = api.NoteOld.Call(ctx, t.Members, m.Address.Control, api.NoteOldRequest{Identity: c.Identity(m), Old: wayTo(r)})
 		})
 	}

@@ -57,7 +57,7 @@ type Controller struct {
 	Domain string
 	// TenantNamespaces is set if the controller has rights in other namespaces.
 	TenantNamespaces bool
-	// ReleaseClusterIPs turns the Services that 9e8158b made into names, which that release's gateways can't serve.
+	// ReleaseClusterIPs turns the clusters' Services that have IP addresses into names.
 	ReleaseClusterIPs bool
 	// Dir gets an admin's credentials, for the controller and for commands that people run in its pod.
 	Dir string

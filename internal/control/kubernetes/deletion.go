@@ -82,9 +82,6 @@ func (c *Controller) backUpAndDelete(ctx context.Context, cluster *EtcdCluster) 
 	case record.UID != ref.UID: // a namesake, which is not this object's to delete
 		return c.hold(ctx, cluster, false)
 	case record.Opened != 0:
-		if err := c.fleet.CheckDeletes(ctx, ref.Cluster); err != nil { // or each try would leave a backup
-			return err
-		}
 		if _, err = access.Await(ctx, c.fleet, api.BackUp, api.BackUpRequest{ClusterRef: ref, KeepAll: true}); err != nil {
 			return err
 		}

@@ -17,12 +17,12 @@ import (
 )
 
 // A cluster's Service is only another name for gatewayService, which alone has endpoints. So replacing a gateway
-// changes one object. Release 9e8158b gave each cluster endpoints of its own, and its gateways need those.
+// changes one object. A fleet that was installed before release 0.1 may still have Services with endpoints of their own.
 
 const (
-	// gatewayService is the chart's. It leads to sharedPort of the gateway on the client's own node.
-	gatewayService, sharedPort = "requorum-gateway", "shared"
-	clientPort                 = 2379
+	// gatewayService is the chart's. It leads to the gateway on the client's own node.
+	gatewayService = "requorum-gateway"
+	clientPort     = 2379
 	// formerLabel is on a Service that keeps a cluster's former IP address for keepFormerFor, which outlasts any cache of DNS.
 	formerLabel, keepFormerFor = group + "/former-address", 10 * time.Minute
 	// servicesPerPass stays within the 20 changes of endpoints a second that Kubernetes makes by default.
@@ -49,19 +49,12 @@ func clientPortAt(target int) []corev1.ServicePort {
 	return []corev1.ServicePort{{Name: "client", Port: clientPort, TargetPort: intstr.FromInt(target), Protocol: corev1.ProtocolTCP}}
 }
 
-// isOldGateway is true of one that can't tell clusters apart by their names.
-func isOldGateway(pod *corev1.Pod) bool {
-	return pod.Labels[partLabel] == "gateway" && !slices.ContainsFunc(pod.Spec.Containers, func(c corev1.Container) bool {
-		return slices.ContainsFunc(c.Ports, func(p corev1.ContainerPort) bool { return p.Name == sharedPort })
-	})
-}
-
-// needsOwnEndpoints reports whether the clusters' Services must be such as 9e8158b's gateways can serve. A fleet that
-// has any goes on with them, so that its clients keep their addresses, even through a rollback.
-func (c *Controller) needsOwnEndpoints(ctx context.Context, pods []*corev1.Pod) bool {
+// needsOwnEndpoints reports whether the clusters' Services must have endpoints of their own. A fleet that has any such
+// goes on with them, so that its clients keep their addresses.
+func (c *Controller) needsOwnEndpoints(ctx context.Context) bool {
 	services, err := c.servicesWithEndpoints(ctx)
 	kept := !c.ReleaseClusterIPs && slices.ContainsFunc(services, func(s *corev1.Service) bool { return s.Labels[clusterLabel] == s.Name })
-	return err != nil || kept || slices.ContainsFunc(pods, isOldGateway)
+	return err != nil || kept
 }
 
 // keepService leads clients to the gateway on their own node, which shares their fate.

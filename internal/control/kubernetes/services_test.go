@@ -19,25 +19,15 @@ func TestAClustersServiceHasNoEndpointsOfItsOwn(t *testing.T) {
 	require.Empty(t, spec.Selector)
 }
 
-func TestAServiceKeepsItsEndpointsForOldGatewaysAndItsAddressForOldCaches(t *testing.T) {
-	gateway := pod("g", "gateway", "old")
-	require.True(t, isOldGateway(gateway))
-	gateway.Spec.Containers = []corev1.Container{{Ports: []corev1.ContainerPort{{Name: sharedPort}}}}
-	require.False(t, isOldGateway(gateway))
-
+func TestAServiceKeepsItsEndpointsUntilItIsReleasedAndItsAddressForOldCaches(t *testing.T) {
 	s := startShop(t, map[string]any{})
-	s.add(pod("g", "gateway", "old"))
 	s.steps(2)
 	old := s.service("shop")
-	require.Equal(t, 20000, old.Spec.Ports[0].TargetPort.IntValue())
-	old.UID, old.Spec.ClusterIP = "first", "192.0.2.7"
+	old.UID, old.Spec = "first", corev1.ServiceSpec{ClusterIP: "192.0.2.7", Selector: map[string]string{partLabel: "gateway"}, Ports: clientPortAt(20000)}
 	require.NoError(t, s.Update(t.Context(), old))
+	s.steps(1)
 	require.NoError(t, s.dropEndpoints(t.Context(), s.world(), time.Time{}))
-	require.Equal(t, old.Spec, s.service("shop").Spec)
-
-	remove[corev1.Pod](s.server, "g")
-	require.NoError(t, s.dropEndpoints(t.Context(), s.world(), time.Time{}))
-	require.Equal(t, old.Spec, s.service("shop").Spec, "a rollback would need it")
+	require.Equal(t, old.Spec, s.service("shop").Spec, "its clients may dial the address")
 
 	s.ReleaseClusterIPs = true
 	require.NoError(t, s.dropEndpoints(t.Context(), s.world(), time.Time{}))

@@ -27,9 +27,6 @@ const (
 // The fleet's labels on a tenant's cluster. The second tells its namespace from a later one of the same name.
 const namespaceLabel, ownerLabel = group + "/namespace", group + "/namespace-uid"
 
-// tenantsLabel is on the pods of the operators and gateways that know the addresses of tenants' clusters.
-const tenantsLabel = group + "/serves-tenants"
-
 // nameOf returns what the fleet calls an EtcdCluster's cluster, or nothing if it can have none.
 func (c *Controller) nameOf(cluster *EtcdCluster) fleet.ClusterName {
 	name, ok := fleet.InNamespace(cluster.Namespace, cluster.Name)
@@ -74,10 +71,6 @@ func (c *Controller) clustersIn(ctx context.Context, namespace client.Object) (r
 	return requests
 }
 
-func predatesTenants(pod *corev1.Pod) bool {
-	return (pod.Labels[partLabel] == "operator" || pod.Labels[partLabel] == "gateway") && pod.Labels[tenantsLabel] == ""
-}
-
 // admit returns the spec to give the fleet, unless the EtcdCluster's namespace may not have that.
 func (c *Controller) admit(ctx context.Context, cluster *EtcdCluster) (fleet.Spec, error) {
 	spec, err := cluster.fleetSpec(c.nameOf(cluster))
@@ -86,13 +79,11 @@ func (c *Controller) admit(ctx context.Context, cluster *EtcdCluster) (fleet.Spe
 		return spec, err
 	}
 	namespace, err := get[corev1.Namespace](ctx, c.live, "", cluster.Namespace) // the cache may have an earlier one
-	switch w := c.seen.Load(); {
+	switch {
 	case err != nil:
 		return spec, err
 	case spec.Name == "":
 		return spec, fleet.Refuse(fleet.Invalid, "its name can't have two hyphens in a row, and with its namespace's it can have 52 characters at most")
-	case w == nil || w.predatesTenants:
-		return spec, fleet.Refuse(fleet.Busy, "the fleet serves other namespaces only once its operators and gateways have been upgraded")
 	case cluster.isAdopting() && namespace.Annotations[mayAdopt] != "true":
 		return spec, needs(mayAdopt, namespace, "an adoption has the operators dial the addresses that it names")
 	}

@@ -49,8 +49,6 @@ type fleetWide struct {
 	unseen bool
 	// ownEndpoints is as in needsOwnEndpoints.
 	ownEndpoints bool
-	// predatesTenants is set while any pod is as in the function of that name.
-	predatesTenants bool
 }
 
 // pass looks at the fleet, acts on the pods, and wakes the reconcilers of the clusters that have news.
@@ -104,8 +102,7 @@ func (c *Controller) look(ctx context.Context) (world, error) {
 		w = world{fleetWide: fleetWide{unseen: true}}
 	}
 	w.pods = pointers(pods.Items)
-	w.predatesTenants = unlisted != nil || slices.ContainsFunc(w.pods, predatesTenants)
-	w.ownEndpoints = unlisted != nil || c.needsOwnEndpoints(ctx, w.pods)
+	w.ownEndpoints = c.needsOwnEndpoints(ctx)
 	return w, err
 }
 

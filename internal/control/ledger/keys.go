@@ -35,7 +35,6 @@ var fates = map[string]fate{
 	ticketKey:         keptAsItIs, // a ticket is a revision, and the rebuild's is above them all
 	loginsPrefix:      keptAsItIs, // they count only for the adoption that they name
 	ticketsPrefix:     keptAsItIs,
-	lastBackupPrefix:  keptAsItIs, // each counts only for minutes
 	fetchedPrefix:     keptAsItIs, // a revocation says that some may be lost
 
 	placesKey:  dropped, // so that the ledger waits for no place that is gone

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
-	"requorum/internal/wire/rpc"
 )
 
 // A leader archives only its own log. Where that begins too late, any other copy that has the entries fills the gap.
@@ -147,7 +145,7 @@ func (o *Operator) mend(ctx context.Context, c fleet.Cluster, work *mending) {
 	}
 	for _, from := range o.unasked(&c, *work) {
 		var err error
-		if work.gaps, err = o.fillFrom(ctx, c.UID, from, work.gaps); err != nil && !errors.Is(err, rpc.ErrNoSuchCall) && work.failures < mostFailedMends {
+		if work.gaps, err = o.fillFrom(ctx, c.UID, from, work.gaps); err != nil && work.failures < mostFailedMends {
 			work.failures++
 			slog.Warn("a copy could not give what the archive lacks", "copy", from.String(), "error", err)
 		} else {

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 
 	"requorum/internal/control/ledger"
@@ -11,16 +10,12 @@ import (
 	"requorum/internal/core/mirror"
 	"requorum/internal/core/reconcile"
 	"requorum/internal/wire/api"
-	"requorum/internal/wire/rpc"
 )
 
 // The operator's part in rule 18: what it asks before a volume is destroyed, and what it does about a mirror that is on no record.
 
 func (o *Operator) clearForDeletion(ctx context.Context, e reconcile.ClearForDeletion) error {
 	_, err := api.ClearForDeletion.Call(ctx, o.Agents, o.hints.machine(e.Machine).Agent, e.Volume)
-	if errors.Is(err, rpc.ErrNoSuchCall) { // an agent that is yet to be upgraded has still shown the manifest to the look
-		return nil
-	}
 	return err
 }
 

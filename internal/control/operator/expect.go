@@ -12,7 +12,7 @@ import (
 // A keeper must read the ledger before it answers a new mirror's member (rule 12). In a hot recovery it begins that
 // read while the verdict is being written, and has its answer when the source is told to go on.
 
-// forewarnKeepers waits for nothing. A keeper that misses it, or is of release 9e8158b, asks when the member comes.
+// forewarnKeepers waits for nothing. A keeper that misses it asks when the member comes.
 func (o *Operator) forewarnKeepers(ctx context.Context, next *fleet.Cluster) {
 	for _, m := range next.Mirrors {
 		if m.Of.Generation() == next.Generation {

@@ -12,8 +12,8 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// An agent of release 9e8158b has no echoes or beats. It is asked again after upgradeWait, and so is one whose certificate is refused.
-const upgradeWait = time.Minute
+// An agent whose certificate is refused is asked again after refusedWait.
+const refusedWait = time.Minute
 
 // keepEach keeps run going for each thing for as long as that is wanted.
 func keepEach[T comparable](ctx context.Context, wanted func() []T, run func(context.Context, T)) {
@@ -49,10 +49,10 @@ func (h *hints) keepLink(ctx context.Context, id fleet.MachineID, link func(agen
 		slog.Debug("a link to a machine ended", "machine", id, "why", err)
 		ended = time.Now()
 		switch {
-		case errors.Is(err, rpc.ErrNoSuchCall) || rpc.BadCertificate(err):
-			ended = ended.Add(upgradeWait)
+		case rpc.BadCertificate(err):
+			ended = ended.Add(refusedWait)
 		case errors.Is(err, io.EOF) && ended.Sub(now) < detect.Timeout: // an agent that keeps hanging up would cost a handshake each time
-			ended, pause = ended.Add(pause), min(2*pause+detect.Beat, upgradeWait)
+			ended, pause = ended.Add(pause), min(2*pause+detect.Beat, refusedWait)
 		default:
 			pause = 0
 		}

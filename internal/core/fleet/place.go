@@ -84,5 +84,5 @@ func (s Site) Among(machines []MachineID) bool {
 		slices.Contains(machines, s.Zone.Place().AllMachines()) || slices.Contains(machines, s.RackPlace().AllMachines()))
 }
 
-// AllMachines is that entry for a zone or rack. No machine has such a name, so an earlier release ignores it.
+// AllMachines is that entry for a zone or rack. No machine has such a name.
 func (p Place) AllMachines() MachineID { return MachineID(p.Path()) }

@@ -26,7 +26,7 @@ const (
 // Summary is one row of `requorum list`.
 type Summary struct {
 	Name fleet.ClusterName `json:"name"`
-	// UID tells it from a namesake. An operator of an earlier release leaves it out.
+	// UID tells it from a namesake.
 	UID        fleet.ClusterUID `json:"uid,omitempty"`
 	State      State            `json:"state"`
 	Generation fleet.Generation `json:"generation"`

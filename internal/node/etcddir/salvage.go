@@ -3,7 +3,6 @@ package etcddir
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -104,29 +103,6 @@ func Salvage(dataDir string, loss fleet.Loss, w io.Writer) error {
 func SalvageTail(tail io.Reader, after, last fleet.Position, commit fleet.Index, loss fleet.Loss, w io.Writer) error {
 	lost := newSifter(loss, after, newLines(w))
 	return walfile.EachOfTail(tail, after, last, func(e walfile.Entry) error { return lost.sift(e, commit) })
-}
-
-// Doubt copies the lines of a salvage, and marks each write as one that may have been kept.
-func Doubt(lines io.Reader, w io.Writer) error {
-	for in, out := json.NewDecoder(lines), newLines(w); ; {
-		var line struct {
-			Write
-			Gap
-		}
-		err := in.Decode(&line)
-		switch {
-		case errors.Is(err, io.EOF):
-			return nil
-		case err == nil && line.Gap.Gap != "":
-			err = out.Encode(line.Gap)
-		case err == nil:
-			line.MayBeKept = true
-			err = out.Encode(line.Write)
-		}
-		if err != nil {
-			return err
-		}
-	}
 }
 
 func newLines(w io.Writer) *json.Encoder {

@@ -3,7 +3,6 @@ package hosts
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -243,9 +242,6 @@ func (d *Driver) delete(ctx context.Context, id fleet.VolumeID, owner fleet.Clus
 	}
 	disks := d.machine(v.value.Machine).value.Disks()
 	_, err := dropOwned.Call(ctx, d.disks, disks, drop{Volume: id, Owner: owner})
-	if errors.Is(err, rpc.ErrNoSuchCall) { // a machine that is yet to be upgraded has only its agent's check
-		_, err = dropVolume.Call(ctx, d.disks, disks, drop{Volume: id})
-	}
 	if err != nil {
 		return fmt.Errorf("delete %s on %s: %w", id, v.value.Machine, err)
 	}

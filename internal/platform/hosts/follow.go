@@ -3,7 +3,6 @@ package hosts
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -19,7 +18,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
 	"requorum/internal/platform/orchestrator"
-	"requorum/internal/wire/rpc"
 )
 
 // In a storm the routes change all the time, and a gateway's disk is its clients' too.
@@ -106,10 +104,6 @@ func (f *Follower) update(ctx context.Context) error {
 // ask returns the next routes, which have only their tag if that is the known one.
 func (f *Follower) ask(ctx context.Context, operator string, after int64) (next Routes, through int64, _ error) {
 	changes, err := getRouteChanges.Call(ctx, f.client, operator, routesHeld{f.known.Tag, after})
-	if errors.Is(err, rpc.ErrNoSuchCall) { // it has yet to be upgraded
-		next, err = GetRoutes.Call(ctx, f.client, operator, f.known.Tag)
-		return next, 0, err
-	}
 	next = Routes{changes.Tag, changes.Changed}
 	if err != nil || after == 0 || next.Tag == f.known.Tag {
 		return next, changes.Through, err

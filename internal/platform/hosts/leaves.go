@@ -8,7 +8,7 @@ import (
 )
 
 // leaveRow has when a machine said that it was leaving, or zero once it is back. It is apart from the
-// machine's own row, in which release ddde32ba would refuse a new field.
+// machine's own row, in which release 0.1 would refuse a new field.
 const leaveRow = "leave/"
 
 // shareLeaves keeps planned shutdowns on record, for an operator that starts while the machine is off.

@@ -144,13 +144,6 @@ func TestAGatewayGetsTheRoutesOfALedgerWithOtherVersions(t *testing.T) {
 	})
 }
 
-func TestAGatewayGetsItsRoutesFromAnOlderOperator(t *testing.T) {
-	older := newRouting(t, tableOf(5))
-	older.ServeMux = http.NewServeMux()
-	older.Handle(GetRoutes.Path, answerWith(older.awaitRoutes))
-	older.tell(t, newFollower(t))
-}
-
 func TestAnOperatorThatIsCutOffSendsItsGatewaysAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table, f := tableOf(5), newFollower(t)

@@ -13,11 +13,11 @@ import (
 	"requorum/internal/platform/orchestrator"
 )
 
-// savedRows is the registry's file. It is in no durable.Envelope, so that release ddde32ba still reads it.
+// savedRows is the registry's file. It is in no durable.Envelope, which release 0.1 could not read here.
 type savedRows struct {
 	Format int             `json:"format"`
 	Rows   json.RawMessage `json:"rows"`
-	// Sum is missing from that release's files.
+	// Sum is missing from files that were written before that release.
 	Sum *uint32 `json:"sum"`
 }
 

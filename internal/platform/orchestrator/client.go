@@ -60,10 +60,6 @@ func (c client) Do(ctx context.Context, call scheduling.Call, begun func()) (sch
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	body, err := DoCall.Open(ctx, c.http, c.addr, call)
-	if call.Owner != "" && fleet.ReasonOf(err) == fleet.Invalid { // a scheduler of an earlier release knows no owner
-		call.Owner = ""
-		body, err = DoCall.Open(ctx, c.http, c.addr, call)
-	}
 	if err != nil {
 		return scheduling.Volume{}, err
 	}

@@ -26,6 +26,6 @@ type Route struct {
 	Cluster fleet.ClusterName `json:"cluster"`
 	Listen  string            `json:"listen"`
 	Members []fleet.Address   `json:"members"`
-	// Zones has each member's, in the same order. An operator of release 9e8158b gives none.
+	// Zones has each member's, in the same order.
 	Zones []fleet.Zone `json:"zones,omitempty"`
 }

@@ -139,11 +139,11 @@ func ChangeIf[Req, Reply any](ctx context.Context, c *Client, m rpc.Method[Req, 
 	return hedge(ctx, c, m, req, hedgeWriteAfter)
 }
 
-// withTicket draws one for an order. The order goes without to operators of an earlier release, and
-// from a caller who is denied, so that the refusal names the order itself.
+// withTicket draws one for an order. The order of a caller who is denied goes without,
+// so that the refusal names the order itself.
 func (c *Client) withTicket(ctx context.Context) (context.Context, error) {
 	ticket, err := Read(ctx, c, api.DrawTicket, rpc.None{}) // those that go unused do no harm
-	if errors.Is(err, rpc.ErrNoSuchCall) || fleet.ReasonOf(err) == fleet.Denied {
+	if fleet.ReasonOf(err) == fleet.Denied {
 		return ctx, nil
 	}
 	return rpc.WithTicket(ctx, ticket), err

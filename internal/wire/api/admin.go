@@ -46,12 +46,12 @@ var (
 	Replace = rpc.New[ReplaceRequest, rpc.None]("admin/replace", pki.Admin).Ordered()
 	// Keep ends a dispute: the cluster is rebuilt from one copy, by an override.
 	Keep = rpc.New[message.KeepRequest, fleet.Override]("admin/keep", pki.Admin).Ordered()
-	// Delete marks a cluster for deletion, with all its data.
+	// Delete marks a cluster for deletion, and gives up whatever the store lacks. The request must have NoLastWrites.
 	Delete = rpc.New[DeleteRequest, rpc.None]("admin/delete", pki.Admin, pki.Provisioner).Ordered()
 	// DeleteBackedUp is Delete after a last backup. Nothing is destroyed until the store has the writes since, too.
 	DeleteBackedUp = rpc.New[DeleteRequest, rpc.None]("admin/delete-backed-up", pki.Admin, pki.Provisioner).Ordered()
 	// DeleteUnbacked is Delete for a cluster that was seen to be blocked, or never to have opened. It is refused if that is no
-	// longer so. A caller of an earlier release sends Delete for this, and for a deletion that wants no backup too.
+	// longer so.
 	DeleteUnbacked = rpc.New[DeleteRequest, rpc.None]("admin/delete-unbacked", pki.Admin, pki.Provisioner).Ordered()
 	// Drain empties machines and keeps them empty, or ends that.
 	Drain = rpc.New[DrainRequest, Drained]("admin/drain", pki.Admin).Ordered()

@@ -27,9 +27,7 @@ var (
 	Reconstruct = rpc.New[message.ReconstructRequest, fleet.Backup]("agent/reconstruct", pki.Operator)
 
 	// ListEras says what can be restored of a cluster, the oldest first.
-	ListEras = ListErasForLatest.Version(2)
-	// ListErasForLatest is what earlier releases call. A command of ddde32ba takes the last era's end for the latest, unless Unread is set.
-	ListErasForLatest = rpc.New[message.ClusterRef, message.Restorable]("admin/eras", pki.Admin, pki.Viewer)
+	ListEras = rpc.New[message.ClusterRef, message.Restorable]("admin/eras", pki.Admin, pki.Viewer).Version(2)
 	// Restore returns once the snapshot is made and the new cluster, or the override, is on record.
 	Restore = rpc.New[message.RestoreRequest, fleet.Backup]("admin/restore", pki.Admin).Ordered()
 )

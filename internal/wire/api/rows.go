@@ -106,6 +106,6 @@ func ReadRows(r io.Reader) (_ rows.Copy, failed func() error, _ error) {
 type OldLog struct {
 	// Position is the last entry that it shows committed.
 	fleet.Position
-	// Last is where it ends. An agent of an earlier release leaves it zero.
+	// Last is where it ends.
 	Last fleet.Position `json:"last,omitzero"`
 }

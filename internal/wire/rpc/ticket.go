@@ -8,7 +8,7 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// ticketHeader carries an order's ticket. It is no field of the request, so that an earlier release passes over it.
+// ticketHeader carries an order's ticket.
 const ticketHeader = "Requorum-Ticket"
 
 type ticketKey struct{}

@@ -179,7 +179,7 @@ groups: [{name: a, generation: new}]`, func(s *stage) {
 				require.Zero(s, must(s.connect(other.Spec.Name, "").Get(s.ctx, "", clientv3.WithPrefix()))(s).Count)
 				return
 			}
-			must(access.Change(s.ctx, s.Admin, api.Delete, api.DeleteRequest{Cluster: other.Spec.Name, UID: other.UID}))(s)
+			must(access.Change(s.ctx, s.Admin, api.Delete, api.DeleteRequest{Cluster: other.Spec.Name, UID: other.UID, NoLastWrites: true}))(s)
 			// Every operator must see the room again, though only one deleted the volumes.
 			s.eventually(func() error {
 				client, operators := s.Admin.Direct()

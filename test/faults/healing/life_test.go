@@ -121,7 +121,7 @@ func importAndDelete(p patient) {
 
 	former := p.dial("")
 	p.until("its tenant is answered", func() bool { return p.answers(former) })
-	order(p, api.Delete, api.DeleteRequest{Cluster: p.name, UID: uid})
+	order(p, api.Delete, api.DeleteRequest{Cluster: p.name, UID: uid, NoLastWrites: true})
 	p.until("it is gone", func() bool {
 		_, err := p.d.Record(p.ctx, p.name)
 		return fleet.ReasonOf(err) == fleet.NotFound

@@ -154,13 +154,6 @@ func (b *Bed) ServeAgents(mux *http.ServeMux) {
 	b.See(func(*api.Overview) { b.world.agent = listener.Addr().String() })
 }
 
-// ServeOperator has mux answer for another operator. No call may be under way.
-func (b *Bed) ServeOperator(id fleet.OperatorID, mux *http.ServeMux) {
-	listener, creds := b.listen(), b.Credentials(pki.Operator, string(id))
-	go func() { _ = rpc.Serve(b.t.Context(), listener, creds, mux) }() // a failure fails every call
-	b.Server.OperatorAddresses = map[fleet.OperatorID]string{"op0": b.Address, id: listener.Addr().String()}
-}
-
 // OnBackUp has take answer the requests for a backup.
 func (b *Bed) OnBackUp(take func(context.Context, api.BackUpRequest) (fleet.Backup, error)) {
 	b.See(func(*api.Overview) { b.world.take = take })

@@ -12,4 +12,9 @@
 // 9e8158b-midway has three paused clusters, each with the key /before. recovering is Opening after the loss of
 // its machines. accepted is Closing, with an override that waits for the members' leases. decided is Opening
 // after an override, and waits out the revoked lease of /lock.
+//
+// 0.1-deleting has the paused cluster leaving, whose deletion was ordered. The key /late followed its last backup, and
+// the store lacks it.
+//
+// The releases before 0.1 had no numbers, so their samples are named for their commits. The script make-samples makes a new release's.
 package formats

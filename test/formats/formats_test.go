@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net"
@@ -46,6 +47,7 @@ var releases = map[string]contents{
 	},
 	"9e8158b":  withLeaseAndArchive,
 	"ddde32ba": withLeaseAndArchive,
+	"0.1":      withLeaseAndArchive,
 }
 
 var withLeaseAndArchive = contents{
@@ -55,10 +57,19 @@ var withLeaseAndArchive = contents{
 
 var volumesOfShop = map[string][]fleet.VolumeID{
 	"2d3517c": {"shop.1", "shop.2", "shop.3"}, "9e8158b": {"shop.1", "shop.2", "shop.3"}, "ddde32ba": {"shop.2", "shop.3", "shop.6"},
+	"0.1": {"shop.1", "shop.2", "shop.3"},
 }
 
 // mostOfShop is the zone that has two of its three members.
-var mostOfShop = map[string]string{"2d3517c": "z2", "9e8158b": "z0", "ddde32ba": "z2"}
+var mostOfShop = map[string]string{"2d3517c": "z2", "9e8158b": "z0", "ddde32ba": "z2", "0.1": "z2"}
+
+// generationOf is a cluster's in a sample. In that of 0.1, shop was recovered twice.
+func generationOf(name fleet.ClusterName, release string) fleet.Generation {
+	if name == "shop" && release == "0.1" {
+		return 3
+	}
+	return 2
+}
 
 func TestMain(m *testing.M) { drilltest.Main(m) }
 
@@ -75,12 +86,12 @@ func TestAFleetThatAReleaseLeftComesBackWhole(t *testing.T) {
 			for name, volumes := range map[fleet.ClusterName][]fleet.VolumeID{"shop": volumesOfShop[release], "bank": {"bank.1", "bank.5", "bank.6"}} {
 				f.await(name, 2)
 				record := read[access.Explanation](t, f, "explain", string(name)).Record
-				require.EqualValues(t, 2, record.Generation, "%s needs no recovery", name)
+				require.Equal(t, generationOf(name, release), record.Generation, "%s needs no recovery", name)
 				for _, v := range volumes {
 					require.True(t, record.Member(v) != nil || record.Member(v.Of(record.UID)) != nil, "%s is sound, and keeps its name", v)
 				}
 			}
-			require.Contains(t, f.run("audit"), "4 of 4")
+			require.Contains(t, f.run("audit"), fmt.Sprintf("%d of %[1]d", generationOf("shop", release)+generationOf("bank", release)))
 			overrides := read[[]fleet.Override](t, f, "overrides")
 			require.Len(t, overrides, 1)
 			require.Equal(t, "a sample", overrides[0].Reason)
@@ -91,7 +102,7 @@ func TestAFleetThatAReleaseLeftComesBackWhole(t *testing.T) {
 
 			t.Log("the old volumes are evidence for a recovery")
 			f.run("sim", "kill", mostOfShop[release])
-			f.await("shop", 3)
+			f.await("shop", generationOf("shop", release)+1)
 			f.run("sim", "revive", mostOfShop[release])
 
 			if release != "2d3517c" { // the others have an archive, and a test of their own for it
@@ -119,7 +130,7 @@ func TestAFleetThatAReleaseLeftComesBackWhole(t *testing.T) {
 
 func TestTheLeaseMirrorsAndArchiveOfAReleaseStillServe(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"9e8158b", "ddde32ba"} {
+	for _, release := range []string{"9e8158b", "ddde32ba", "0.1"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			useLeaseMirrorsAndArchive(t, release)
@@ -144,7 +155,7 @@ func useLeaseMirrorsAndArchive(t *testing.T, release string) {
 
 	t.Log("the old mirrors stand in for two lost volumes")
 	f.run("sim", "kill", mostOfShop[release], "--volumes", "lose")
-	f.await("shop", 3)
+	f.await("shop", generationOf("shop", release)+1)
 	require.Len(t, read[[]fleet.Override](t, f, "overrides"), 1)
 	f.run("audit")
 }
@@ -169,6 +180,19 @@ func TestWhatAReleaseLeftHalfDoneIsFinished(t *testing.T) {
 		require.Equal(t, fleet.CarriedOut, o.Outcome, o.Cluster)
 	}
 	f.run("audit")
+}
+
+func TestADeletionThatRelease01BeganStillStoresTheLastWrites(t *testing.T) {
+	t.Parallel()
+	f := unpack(t, "0.1-deleting", contents{"back": {"/before": "first", "/late": "second"}})
+	f.start()
+	var record fleet.Cluster
+	f.eventually(func(t *assert.CollectT) { record = read[access.Explanation](t, f, "explain", "leaving").Record })
+	require.True(t, record.OwesLastWrites())
+	f.run("resume", "leaving")
+	f.eventually(func(t *assert.CollectT) { require.Empty(t, read[[]message.Summary](t, f, "list")) })
+	f.run("restore", "leaving", "--uid", string(record.UID), "--latest", "--as", "back")
+	f.await("back", 1)
 }
 
 // site is a fleet's directory, and this checkout's binary.

@@ -136,7 +136,7 @@ func TestADeleteThatIsStillOnItsWayIsVoidOnceTheObjectIsLetGo(t *testing.T) {
 	require.True(t, isGone[EtcdCluster](s.server, "shop"))
 
 	late := rpc.NewClient(s.bed.Credentials(pki.Admin, person), pki.Operator)
-	_, err = api.Delete.Call(rpc.WithTicket(t.Context(), ticket), late, s.bed.Address, api.DeleteRequest{Cluster: "shop", UID: "uid-shop"})
+	_, err = api.DeleteBackedUp.Call(rpc.WithTicket(t.Context(), ticket), late, s.bed.Address, api.DeleteRequest{Cluster: "shop", UID: "uid-shop"})
 	require.ErrorContains(t, err, "a later order")
 	require.False(t, s.bed.Record("shop").Deleting)
 }

@@ -119,15 +119,6 @@ func TestALaterNamespaceOfTheSameNameGetsNoClusterUnasked(t *testing.T) {
 	require.Equal(t, uid, red.object().Status.UID)
 }
 
-func TestATenantsClusterWaitsForTheUpgradeOfTheOperators(t *testing.T) {
-	home := startShop(t, map[string]any{})
-	home.add(pod("o", "operator", "old"))
-	red := home.tenant("red", map[string]any{})
-	require.Contains(t, red.problem(), "have been upgraded")
-	remove[corev1.Pod](home.server, "o")
-	require.Empty(t, red.problem())
-}
-
 func TestATenantAdoptsOnlyIfAllowedAndWithItsOwnSecret(t *testing.T) {
 	home := startShop(t, map[string]any{})
 	red := home.tenant("red", map[string]any{"adopt": map[string]any{"from": []any{"http://192.0.2.1:2379"}, "secretName": "old"}})

@@ -10,7 +10,7 @@ import (
 type MemberState struct {
 	// Booted is false until etcd runs; the rest is then zero.
 	Booted bool `json:"booted"`
-	// At is when a member that its agent follows was in this state. Earlier releases give none.
+	// At is when a member that its agent follows was in this state.
 	At fleet.Uptime `json:"at,omitzero"`
 	// Proved is set if the barrier committed. The rest was read after that.
 	Proved     bool             `json:"proved,omitempty"`
@@ -20,8 +20,8 @@ type MemberState struct {
 	Applied    fleet.Index      `json:"applied,omitempty"`
 	Revision   fleet.Revision   `json:"revision,omitempty"`
 	Membership fleet.Membership `json:"membership,omitempty"`
-	// LeaseBound is the bound on its tenant's TTLs that the member relies on. It is zero for a member of
-	// release 9e8158b, which grants any. WantedBound is set while a grant waits for a higher one.
+	// LeaseBound is the bound on its tenant's TTLs that the member relies on.
+	// WantedBound is set while a grant waits for a higher one.
 	LeaseBound  time.Duration `json:"leaseBound,omitzero"`
 	WantedBound time.Duration `json:"wantedBound,omitzero"`
 	// LeaseWait comes with Proved. It is the most that is left of the wait after an override, in which no lease is granted or renewed.

@@ -18,7 +18,7 @@ func (p *planner) noteLeaseBound(quorum *message.MemberState) {
 		switch s := p.Volumes[m.Volume]; {
 		case !s.booted():
 			allHeard = allHeard && m.Role == fleet.Joining
-		case s.Member.LeaseBound == 0: // it has yet to be upgraded, and grants any lease without asking
+		case s.Member.LeaseBound == 0: // it names no bound, so it may grant any lease
 			p.next.LeaseBound.Known = false
 			return
 		default:

@@ -15,7 +15,7 @@ func TestTheBoundOnLeasesIsKnownOnlyWhileEveryMemberKeepsIt(t *testing.T) {
 	s.Cluster.LeaseBound = fleet.LeaseBound{}
 	s.Volumes[vol(2)].Member.LeaseBound, s.Volumes[vol(3)].Member.LeaseBound = time.Hour, 0
 	s.next()
-	require.Zero(t, s.Cluster.LeaseBound, "a member has yet to be upgraded, and an operator of its release could not read the field")
+	require.Zero(t, s.Cluster.LeaseBound, "a member names no bound")
 
 	third := s.Volumes[vol(3)].Member
 	s.see(3, func(v *Seen) { v.Member = nil })

@@ -109,7 +109,7 @@ func (a *agent) prune(ctx context.Context, retain func(context.Context, backup.C
 	}
 }
 
-// vouchers refuses if a member's copy differs from another. One that can't say, as of an earlier release, vouches alone.
+// vouchers refuses if a member's copy differs from another. One that can't say vouches alone.
 func (a *agent) vouchers(ctx context.Context, p *process) (fleet.Vouchers, error) {
 	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 	defer cancel()

@@ -15,8 +15,8 @@ import (
 	"requorum/internal/wire/api"
 )
 
-// errNoStream says that a copy on the machine's own disk may still do. The member may be of an earlier release,
-// or have found the store too slow for the rate of its writes.
+// errNoStream says that a copy on the machine's own disk may still do. The member may
+// have found the store too slow for the rate of its writes.
 var errNoStream = errors.New("the member did not stream its backup")
 
 // streamBackup uploads a database as its member reads it, which takes no room and writes to no disk.

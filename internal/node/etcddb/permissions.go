@@ -43,13 +43,6 @@ func comparedWith(held []*authpb.Permission, granted *authpb.Permission) int {
 	return slices.IndexFunc(held, func(p *authpb.Permission) bool { return bytes.Equal(p.Key, granted.GetKey()) })
 }
 
-// LeavesOldRights reports whether a grant with no mark would leave the role more rights on its range than it grants.
-func LeavesOldRights(held []*authpb.Permission, granted *authpb.Permission) bool {
-	return granted.GetPermType() != authpb.Permission_READWRITE && slices.ContainsFunc(held[comparedWith(held, granted)+1:], func(p *authpb.Permission) bool {
-		return sameRange(p, granted) && p.PermType != granted.GetPermType()
-	})
-}
-
 // Replacement returns the change that must come before a marked grant is applied, and nil for any other request. It joins the role's
 // permissions on that range and puts them where etcd looks. That changes nobody's rights to a key, so the grant may be denied or applied again.
 func Replacement(r *pb.InternalRaftRequest) func(backend.UnsafeReadWriter) {

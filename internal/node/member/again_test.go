@@ -71,25 +71,17 @@ func TestAnElectionFailsNoCallOfASurvivorAndAppliesNoneTwice(t *testing.T) {
 	}
 }
 
-func TestAChangeWithALoginIsProposedAgainOnlyIfItsLeaderKeepsToTheTerm(t *testing.T) {
+func TestAChangeWithALoginNamesItsTermAndIsProposedAgainInTheNext(t *testing.T) {
 	t.Parallel()
-	for _, upgraded := range []bool{false, true} {
-		port := new(raftPort)
-		follow(port, swallower{}, 2)
-		var sent *raftpb.Message
-		port.forward = func(m *raftpb.Message) { sent = m }
-		beats := []*raftpb.Message{{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(2)), Term: new(uint64(steadyTerm))}}
-		if upgraded {
-			markHeartbeats(beats)
-		}
-		port.leaders.hear(beats[0])
-		write := logins.JudgedByLeader(context.WithValue(t.Context(), livegate.TenantWrite{}, true), "token")
-		require.NoError(t, port.Propose(write, []byte("change")))
-		require.Equal(t, !upgraded, string(sent.Context) == "token", "an older member reads the token there, and then changes the term")
-		require.Equal(t, upgraded, len(port.takeLost(gate.Terms{Applied: steadyTerm + 1, Current: steadyTerm + 1}, true)) == 1)
-		next := fleet.Generation(2).FirstTerm() + 1
-		require.Equal(t, !upgraded, len(port.takeLost(gate.Terms{Applied: next, Current: next}, true)) == 1)
-	}
+	port := new(raftPort)
+	follow(port, swallower{}, 2)
+	var sent *raftpb.Message
+	port.forward = func(m *raftpb.Message) { sent = m }
+	write := logins.JudgedByLeader(context.WithValue(t.Context(), livegate.TenantWrite{}, true), "token")
+	require.NoError(t, port.Propose(write, []byte("change")))
+	require.EqualValues(t, steadyTerm, sent.GetTerm())
+	require.Equal(t, "token", string(sent.GetSnapshot().GetData()))
+	require.Len(t, port.takeLost(gate.Terms{Applied: steadyTerm + 1, Current: steadyTerm + 1}, true), 1)
 }
 
 var steadyTerm = fleet.Generation(1).FirstTerm() + 1

@@ -30,8 +30,7 @@ const (
 // sample is the mark of the last entry that a member has applied, and the sum of its keys as of that.
 type sample struct {
 	sums.Mark
-	Keys *sums.KeySum `json:"keys,omitempty"`
-	// Volume is empty from an earlier release.
+	Keys   *sums.KeySum   `json:"keys,omitempty"`
 	Volume fleet.VolumeID `json:"volume,omitempty"`
 	// Archived is how a follower learns how much log it must hold back.
 	Archived *fleet.Index `json:"archived,omitempty"`

@@ -31,15 +31,13 @@ type Config struct {
 	// Promises is the file, off the volume, in which it notes its last promise.
 	Promises string
 	Tuning   fleet.Tuning
-	// Unbounded is set if its agent can't put a bound on leases on record.
-	Unbounded bool
 	// Mirrored is the entry of its floor, which each of its mirrors has held.
 	Mirrored fleet.Index
 	// Revoked are those that its agent could not add to the file in Credentials, one to a line.
 	Revoked string
 }
 
-// These pass Mirrored and Revoked. In a rollback an agent starts an earlier release's program, which would refuse a flag.
+// These pass Mirrored and Revoked. In a rollback an agent starts the last release's program, which would refuse a flag.
 const mirroredVariable, revokedVariable = "REQUORUM_MEMBER_MIRRORED", "REQUORUM_MEMBER_REVOKED"
 
 // maxRevokedBytes is within Linux's limit for one variable. A longer list reaches a member with its agent's next lease.
@@ -72,7 +70,7 @@ func (c Config) Env() []string {
 
 // Bind declares the flags that Args writes, and reads what Env does.
 func (c *Config) Bind(f *pflag.FlagSet) {
-	mirrored, _ := strconv.ParseUint(os.Getenv(mirroredVariable), 10, 64) // an earlier agent sets none
+	mirrored, _ := strconv.ParseUint(os.Getenv(mirroredVariable), 10, 64) // it is unset if there is none
 	c.Mirrored = fleet.Index(mirrored)
 	c.Revoked = os.Getenv(revokedVariable)
 	f.StringVar(&c.Volume, "volume", "", "the volume's directory")
@@ -89,7 +87,6 @@ func (c *Config) Bind(f *pflag.FlagSet) {
 	f.StringVar((*string)(&c.Machine), "machine", "", "the machine whose agent started it")
 	f.StringVar((*string)(&c.Credentials), "credentials", "", "the directory of the member's certificate")
 	f.StringVar(&c.Promises, "promises", "", "the file, off the volume, in which to note what it has synced")
-	f.BoolFunc("fixed-volumes", "only an agent of release 9e8158b passes it", func(string) error { c.Unbounded = true; return nil })
 	f.Int64Var(&c.Tuning.QuotaBytes, "quota-bytes", 0, "the most that the database may grow to (default 16 GiB)")
 	f.Int64Var(&c.Tuning.RequestBytes, "request-bytes", 0, "the largest request (default 1.5 MiB)")
 	f.Int64Var(&c.Tuning.TxnOps, "txn-ops", 0, "the most operations in a transaction (default 128)")

@@ -54,7 +54,6 @@ func (m *member) controlCalls() http.Handler {
 	api.Defragment.Handle(mux, m.defragment)
 	mux.Handle("GET /metrics", metricsHandler())
 	api.Hash.Handle(mux, m.hash)
-	api.HandleReadiness(mux, m.readiness)
 	api.HandleNews(mux, m.readiness, func() bool { return m.isBooted() && m.node.leads() }, m.lostAddresses, m.gate.Changed)
 	api.AskToRedial.Handle(mux, m.askToRedial)
 	api.InviteToRedial.Handle(mux, m.inviteToRedial)
@@ -88,9 +87,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	s.Tight, s.Bloated, s.Defragmenting = m.upkeep.tight.Load(), m.upkeep.bloated.Load(), m.upkeep.busy.Load()
 	s.OutOfDisk, s.CertificateEnds = m.growth.stopped.Load(), m.ending.end(time.Now())
 	m.disk.describe(m.node, &s)
-	if !m.Unbounded { // or else the record's bound is unknown, and an override asks for one
-		s.LeaseBound, s.WantedBound = m.node.bound.State()
-	}
+	s.LeaseBound, s.WantedBound = m.node.bound.State()
 	s.Promise = m.log.Load().promised()
 	m.pulse.describe(&s)
 	m.node.port.pauses.describe(&s)

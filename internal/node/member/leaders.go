@@ -11,10 +11,6 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// keepsTerms is put in the vote of a leader's heartbeats, which Raft never reads. It says that this leader logs a change
-// with a login only in the term that it names. One of release 9e8158b would pass that on, or log it in a later term.
-const keepsTerms = 1
-
 // leaderPoll is for a leader that Raft loses and finds again before etcd sees either.
 const leaderPoll = 100 * time.Millisecond
 
@@ -38,8 +34,8 @@ type led interface {
 type leaders struct {
 	etcd led
 	last atomic.Pointer[office]
-	// heard is the term of the last message from a leader, and marked that of the last heartbeat with keepsTerms.
-	heard, marked atomic.Uint64
+	// heard is the term of the last message from a leader.
+	heard atomic.Uint64
 	// latest is the highest that heard has been. It is raised before Raft has the message.
 	latest atomic.Uint64
 }
@@ -71,20 +67,6 @@ func (l *leaders) hear(m *raftpb.Message) {
 		l.heard.Store(m.GetTerm())
 		for was := l.latest.Load(); was < m.GetTerm(); was = l.latest.Load() {
 			l.latest.CompareAndSwap(was, m.GetTerm())
-		}
-	}
-	if kind == raftpb.MsgHeartbeat && m.GetVote() == keepsTerms {
-		l.marked.Store(m.GetTerm())
-	}
-}
-
-// keepsTerm reports whether another member is known to keep to its term, as the leader of that one.
-func (l *leaders) keepsTerm(o office) bool { return l.marked.Load() == uint64(o.term) }
-
-func markHeartbeats(messages []*raftpb.Message) {
-	for _, m := range messages {
-		if m.GetType() == raftpb.MsgHeartbeat {
-			m.Vote = new(uint64(keepsTerms))
 		}
 	}
 }

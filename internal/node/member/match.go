@@ -19,7 +19,7 @@ import (
 	"requorum/internal/node/sums"
 )
 
-// These borrow two types that Raft drops when they come from a peer, so a member of an earlier release is only silent.
+// These borrow two types that Raft drops when they come from a peer.
 // A question's Index is an entry, and an answer's Context is a mark. Tests replace them.
 var (
 	markQuestion = raftpb.MsgStorageAppend
@@ -39,7 +39,7 @@ type matcher struct {
 	wanted, progress chan struct{}
 	// news tells the replies to look again.
 	news *notify.Notifier
-	// byCalls is set while questions get no match, as from an earlier release. callers has a *markCalls for each voter.
+	// byCalls is set while questions get no match. callers has a *markCalls for each voter.
 	byCalls atomic.Bool
 	callers sync.Map
 }

@@ -28,7 +28,7 @@ import (
 	"requorum/internal/node/pace"
 )
 
-// unasked is set in the environment of a member that ignores its peers' questions for marks, as an earlier release does. They ignore its own.
+// unasked is set in the environment of a member that ignores its peers' questions for marks. They ignore its own.
 const unasked = "TEST_UNASKED"
 
 // skipping is set in the environment of a member that denies a transaction or a revocation which names the key "denied", and fails a compare of "failed".
@@ -206,7 +206,7 @@ func TestNoVoterVouchesForTheWrongLeaderWhoseSnapshotItNeeds(t *testing.T) {
 // The compaction never ends, so no comparison of keys could.
 func TestRepliesAreMatchedByAVoterOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
-	require.True(t, raft.IsLocalMsg(markQuestion) && raft.IsLocalMsg(markAnswer), "an earlier release drops them")
+	require.True(t, raft.IsLocalMsg(markQuestion) && raft.IsLocalMsg(markAnswer), "Raft must not act on them")
 	c := newCluster(t)
 	current, earlier := c.form(1)[0], c.create(fleet.AsEmpty).runWith(unasked, endlessCompaction)
 	serve(time.Hour, current, current.join(earlier))

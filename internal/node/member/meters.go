@@ -35,7 +35,7 @@ func meter(name, help string) func() *dto.Metric {
 	}
 }
 
-// hideRoundTrips withdraws the metric of etcd's probes, which would show how long probeGet holds them.
+// hideRoundTrips withdraws the metric of etcd's probes, which no member makes.
 func hideRoundTrips() {
 	twin := prometheus.GaugeOpts{Name: "etcd_network_peer_round_trip_time_seconds", Help: "A metric is known by its name."}
 	prometheus.Unregister(prometheus.NewGauge(twin))

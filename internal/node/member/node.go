@@ -59,7 +59,7 @@ type node struct {
 	port     raftPort
 	offers   offers
 	links    *peerlink.Transport
-	// barredByNotes is set if release 2d3517c barred this member.
+	// barredByNotes is set if a release before 0.1 barred this member.
 	barredByNotes bool
 	// disputed is the generation that an operator has said is in dispute.
 	disputed atomic.Uint64

@@ -32,7 +32,7 @@ type notes struct {
 	delay time.Duration
 	// mu guards the identity and the delay, and writing the file.
 	mu, writing sync.Mutex
-	// ruling is odd if release 2d3517c barred the member. It then stays barred for as long as it has this ID.
+	// ruling is odd if a release before 0.1 barred the member. It then stays barred for as long as it has this ID.
 	ruling uint64
 }
 

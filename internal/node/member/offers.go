@@ -15,7 +15,7 @@ import (
 	"requorum/internal/node/livegate"
 )
 
-// offer borrows a type that Raft drops when it comes from a peer, so a member of an earlier release ignores it.
+// offer borrows a type that Raft drops when it comes from a peer.
 const offer = raftpb.MsgSnapStatus
 
 // ownCount is the context of the heartbeat in which a follower tells its own Raft of a commit. The answer goes nowhere.

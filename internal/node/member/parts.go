@@ -26,7 +26,7 @@ func (m *member) interposeParts() {
 	n := m.node
 	m.logins = logins.New(n.EtcdServer, m.gate, m.others, m.Volume)
 	m.leases = leases.Interpose(leases.Config{
-		Etcd: n.EtcdServer, Member: forParts{m}, Copy: &n.copy, Gate: m.gate, Others: m.others, Logins: m.logins, Bound: &n.bound, Unbounded: m.Unbounded,
+		Etcd: n.EtcdServer, Member: forParts{m}, Copy: &n.copy, Gate: m.gate, Others: m.others, Logins: m.logins, Bound: &n.bound,
 	})
 	n.copy.Etcd, n.copy.Sums, n.copy.Leases, n.copy.Logins = n.EtcdServer, n.sums, m.leases, m.logins
 	n.copy.Learn(n.Backend())

@@ -26,7 +26,6 @@ import (
 const headerTimeout, strangerWait = 10 * time.Second, time.Second
 
 const (
-	probeHold = 2 * time.Minute
 	// betweenCalls keeps a connection from one comparison of copies to the next, which saves a handshake.
 	betweenCalls = 3 * compareEvery
 	// A stream between peers carries a sign of life three times in streamSilence, beside Raft's own
@@ -65,7 +64,6 @@ func (m *member) servePeers(ctx context.Context, l net.Listener) error {
 	mux.Handle("/", etcds)
 	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.streamGet)
 	mux.HandleFunc(rafthttp.RaftSnapshotPrefix, m.snapshotPost)
-	mux.HandleFunc(rafthttp.ProbingPrefix, m.probeGet)
 	m.leases.Handle(mux, etcds)
 	awaitEntry.Handle(mux, m.holdEntry)
 	sendCopy.Handle(mux, m.sendCopy)
@@ -148,13 +146,6 @@ func (m *member) streamGet(w http.ResponseWriter, r *http.Request) {
 	if !m.node.links.Accept(w, r, m.node.Cluster().ID(), types.ID(m.node.id())) {
 		m.node.RaftHandler().ServeHTTP(w, r)
 	}
-}
-
-// probeGet answers late, so that the next probe comes late too. A member of release 9e8158b would make a new
-// TLS connection to each peer every 4 s, only to time the round trip for a metric.
-func (m *member) probeGet(w http.ResponseWriter, r *http.Request) {
-	time.Sleep(probeHold)
-	m.node.RaftHandler().ServeHTTP(w, r)
 }
 
 // snapshotPost counts a snapshot as it arrives, so that a slow copy can be told from a stuck one.

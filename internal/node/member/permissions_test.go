@@ -128,8 +128,7 @@ func TestAGrantOfFewerRightsIsOneChange(t *testing.T) {
 	require.EqualValues(t, 1, stepsOfRegrant(t, clientv3.PermReadWrite, clientv3.PermRead))
 }
 
-// The third member is never heard, so it may be of a release that would apply the grant otherwise.
-func TestAGrantOfFewerRightsNeedsEveryMemberToHaveAnswered(t *testing.T) {
+func TestAGrantOfFewerRightsReplacesTheOldOneThoughAMemberIsDown(t *testing.T) {
 	t.Parallel()
 	c, members := whole(t)
 	members[2].kill()
@@ -142,9 +141,7 @@ func TestAGrantOfFewerRightsNeedsEveryMemberToHaveAnswered(t *testing.T) {
 		return errOf(pb.NewAuthClient(members[1].dial(c.tenant)).RoleGrantPermission(ctx, request))
 	}
 	require.NoError(t, errors.Join(errOf(client.RoleAdd(ctx, "r")), grant("", clientv3.PermRead), grant("l", clientv3.PermReadWrite)))
-	require.ErrorContains(t, grant("l", clientv3.PermRead), "every member to be upgraded")
-	members[2].run()
-	eventually(t, func() error { return grant("l", clientv3.PermRead) })
+	require.NoError(t, grant("l", clientv3.PermRead))
 	role, err := client.RoleGet(ctx, "r")
 	require.NoError(t, err)
 	require.Len(t, role.Perm, 2)

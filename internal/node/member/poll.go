@@ -17,7 +17,7 @@ import (
 )
 
 // A poll's messages travel with Raft's, and never reach it. They borrow two types that Raft drops when they come from
-// a peer, so a member of an earlier release is only silent. Index names the poll, Reject denies an answer's hold, and
+// a peer. Index names the poll, Reject denies an answer's hold, and
 // Context has the renewals.
 const (
 	pollQuestion = raftpb.MsgCheckQuorum

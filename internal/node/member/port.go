@@ -177,7 +177,7 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 func (p *raftPort) step(ctx context.Context, m *raftpb.Message) error {
 	if m.GetType() == raftpb.MsgProp {
 		var data []byte
-		if len(m.Entries) > 0 { // only an older member's grant of a permission has two, and they concern no lease
+		if len(m.Entries) > 0 {
 			data = m.Entries[0].GetData()
 		}
 		return p.enter(&proposal{ctx: ctx}, func(ctx context.Context) error {

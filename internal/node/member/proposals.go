@@ -84,13 +84,10 @@ func (p *raftPort) toLeader(ctx context.Context, entry *proposal, data []byte) e
 			return err
 		}
 		m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(to.self)), To: new(uint64(to.leader)), Entries: []*raftpb.Entry{{Data: data}}}
-		sent := gate.SentWithin(to.term.Generation())
-		if token == "" || to.leader == to.self || p.leaders.keepsTerm(to) {
-			sent, m.Term = gate.SentIn(to.term), new(uint64(to.term))
-		}
+		m.Term = new(uint64(to.term))
 		logins.AttachToken(m, token)
 		switch {
-		case !p.noteSent(entry, sent):
+		case !p.noteSent(entry, gate.SentIn(to.term)):
 		case to.leader == to.self:
 			return p.logins.InTurn(ctx, m, p.Node.Step)
 		default:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -46,16 +47,12 @@ func TestAMemberIsSlowWhileASnapshotArrives(t *testing.T) {
 
 	gateway := rpc.NewClient(c.issue(pki.Platform, "gateway"), pki.Member)
 	says := func(want api.Readiness) error {
-		stream, err := api.FollowReadiness.Open(t.Context(), gateway, p.Address.Control, api.ReadyRequest{Cluster: "shop"})
-		if err != nil {
-			return err
+		ctx, stop := context.WithCancelCause(t.Context())
+		_ = api.FollowNews(ctx, gateway, p.Address.Control, api.ReadyRequest{Cluster: "shop"}, func(news api.News) { stop(errors.New(string(rune(news.Readiness)))) })
+		if stop(nil); context.Cause(ctx).Error() != string(rune(want)) {
+			return fmt.Errorf("it says %w", context.Cause(ctx))
 		}
-		defer stream.Close()
-		said := make([]byte, 1)
-		if _, err = io.ReadFull(stream, said); err == nil && api.Readiness(said[0]) != want {
-			err = errors.New("it says " + string(said))
-		}
-		return err
+		return nil
 	}
 	eventually(t, func() error { return errors.Join(errOf(send.Write([]byte{0})), says(api.IsSlow)) })
 	// The sender falls silent, and leaves its connection open.

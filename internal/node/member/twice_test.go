@@ -106,7 +106,7 @@ func TestALostProposalThatFailsItsLastCheckIsNotRefusedForCertain(t *testing.T) 
 }
 
 func TestALeaderVouchesOnlyForATermThatLostNoEntry(t *testing.T) {
-	require.True(t, raft.IsLocalMsg(wholeTerm), "an earlier release drops it")
+	require.True(t, raft.IsLocalMsg(wholeTerm), "Raft must not act on it")
 	const led, kept = 5, 10
 	termAt := func(index uint64) (uint64, error) { return led + min(1, index-min(index, kept)), nil }
 	for _, c := range []struct{ sent, saved uint64 }{{kept, kept}, {kept + 1, kept}, {kept, kept + 1}} {

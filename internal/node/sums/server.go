@@ -131,7 +131,7 @@ func (r receiver) Step(ctx context.Context, m *raftpb.Message) error {
 	return r.Node.Step(ctx, m)
 }
 
-// receive adopts a snapshot with no digest, which comes from a member that has yet to be upgraded.
+// receive adopts a snapshot with no digest too.
 func (g *Guard) receive(at fleet.Index) error {
 	g.receiving.Lock()
 	defer g.receiving.Unlock()

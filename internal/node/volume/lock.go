@@ -135,7 +135,7 @@ func (l *Lock) Sync() error {
 	if err := l.Attached(); err != nil {
 		return err
 	}
-	// A member of release ddde32ba writes in place, and the page cache keeps what a failed sync never wrote.
+	// Before release 0.1 a member wrote in place, and the page cache keeps what a failed sync never wrote.
 	if file, err := os.Stat(ManifestPath(l.dir)); err == nil && file.Size() == paddedBytes {
 		m, refusal := Read(l.dir)
 		if refusal != nil {

@@ -77,7 +77,7 @@ type Report struct {
 	Volumes VolumeHints      `json:"volumes,omitempty"`
 	Gone    []fleet.VolumeID `json:"gone,omitempty"`
 	// Room is the machine's disk and memory, or zero if they are as last reported. Only a line carries it: an
-	// operator of release 9e8158b would refuse a call that had it.
+	// operator of release 0.1 would refuse a call that had it.
 	Room room.Machine `json:"-"`
 }
 

@@ -3,18 +3,18 @@ package api
 import (
 	"bufio"
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"strings"
 	"time"
 
 	"requorum/internal/wire/beat"
+	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
 // followNews streams a line for each News: its readiness, and then leadsWord and the addresses, with spaces between them.
-var followNews = FollowReadiness.Version(2)
+var followNews = rpc.New[ReadyRequest, rpc.None]("member/readiness", pki.Platform).Version(2)
 
 const leadsWord = "leads "
 
@@ -35,8 +35,13 @@ func (n News) line() string {
 	return line + strings.Join(n.Down, " ") + "\n"
 }
 
-// HandleNews serves FollowNews. await is as for HandleReadiness, and changed is closed when any of the three may have changed.
+// HandleNews serves Ready and FollowNews. Unless the member is ready, await holds its answer for up to the request's
+// Wait, in case that changes. changed is closed when any of the three may have changed.
 func HandleNews(mux *http.ServeMux, await func(context.Context, ReadyRequest) (Readiness, error), leads func() bool, down func() []string, changed func() <-chan struct{}) {
+	Ready.Handle(mux, func(ctx context.Context, req ReadyRequest) (bool, error) {
+		readiness, err := await(ctx, req)
+		return readiness == IsReady, err
+	})
 	followNews.HandleStream(mux, func(ctx context.Context, req ReadyRequest, w http.ResponseWriter) error {
 		var said string
 		var due time.Time
@@ -68,21 +73,15 @@ func HandleNews(mux *http.ServeMux, await func(context.Context, ReadyRequest) (R
 	})
 }
 
-// FollowNews gives hear each News of the member at a control address, until the stream fails. One of release 9e8158b names nobody as down.
+// FollowNews gives hear each News of the member at a control address, until the stream fails.
 func FollowNews(ctx context.Context, c *http.Client, addr string, req ReadyRequest, hear func(News)) error {
-	split := bufio.ScanLines
 	stream, err := followNews.Open(ctx, c, addr, req)
-	if errors.Is(err, rpc.ErrNoSuchCall) {
-		split = bufio.ScanBytes
-		stream, err = FollowReadiness.Open(ctx, c, addr, req)
-	}
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(make([]byte, 64), bufio.MaxScanTokenSize) // a gateway follows thousands
-	lines.Split(split)
 	for lines.Scan() {
 		if line := lines.Text(); line != "" {
 			down, leads := strings.CutPrefix(line[1:], leadsWord)

@@ -125,7 +125,7 @@ const raiseWait = 5 * time.Second
 // AwaitBound returns once a lease with that TTL may be granted.
 func (ls *Leases) AwaitBound(ctx context.Context, ttl time.Duration) error {
 	b := ls.lessor.bound
-	if ls.unbounded || b.covers(ttl) {
+	if b.covers(ttl) {
 		return nil
 	}
 	defer b.want(boundFor(ttl))()

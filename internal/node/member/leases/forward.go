@@ -23,7 +23,7 @@ import (
 // forwardedBytes is more than any such call has.
 const forwardedBytes = 1 << 10
 
-// EarlyHeader marks an early renewal, whose answer waits for no log. A leader of the first release ignores it.
+// EarlyHeader marks an early renewal, whose answer waits for no log.
 const EarlyHeader = "Requorum-Early"
 
 // followLeader has etcd pass calls about leases on through toLeader.

@@ -58,20 +58,17 @@ type Config struct {
 	Logins *logins.Logins
 	// Bound is the member's own, since its agent may raise it before etcd has booted.
 	Bound *Bound
-	// Unbounded is set under an agent that puts no bound on record.
-	Unbounded bool
 }
 
 // Leases are those of one member's tenant.
 type Leases struct {
-	etcd      *etcdserver.EtcdServer
-	member    Member
-	gate      *livegate.Gate
-	others    peering.Others
-	logins    *logins.Logins
-	unbounded bool
-	lessor    *Lessor
-	waiting   waitingRenewals
+	etcd    *etcdserver.EtcdServer
+	member  Member
+	gate    *livegate.Gate
+	others  peering.Others
+	logins  *logins.Logins
+	lessor  *Lessor
+	waiting waitingRenewals
 }
 
 // CheckpointEvery is how often the time left on a longer lease is logged. Each new leader would otherwise
@@ -89,7 +86,7 @@ func Interpose(c Config) *Leases {
 	c.Bound.learn(c.Etcd.Backend(), l.Lessor)
 	*slot, *l.clock.Checkpointer = l, l.checkpointBy(CheckpointEvery, l.settled, *l.clock.Checkpointer)
 	followLeader(c.Etcd)
-	return &Leases{etcd: c.Etcd, member: c.Member, gate: c.Gate, others: c.Others, logins: c.Logins, unbounded: c.Unbounded, lessor: l}
+	return &Leases{etcd: c.Etcd, member: c.Member, gate: c.Gate, others: c.Others, logins: c.Logins, lessor: l}
 }
 
 // Lessor is the one that etcd's server now uses.

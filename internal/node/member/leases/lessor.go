@@ -144,7 +144,7 @@ func (l *Lessor) prolong(id lease.LeaseID) int64 {
 // Renew looks again after etcd's own, which may have waited for the log, and ignores a failure there.
 // The server repeats a renewal that gets ErrNotPrimary.
 func (l *Lessor) Renew(id lease.LeaseID) (int64, error) {
-	if l.WaitLeft() > 0 { // only a follower that has yet to be upgraded passes one on
+	if l.WaitLeft() > 0 { // a follower refuses these itself, and this is the leader's own check
 		return -1, lease.ErrNotPrimary
 	}
 	l.extend(id)

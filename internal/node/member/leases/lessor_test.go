@@ -58,7 +58,7 @@ func TestTheTimeLeftIsNegativeOnlyForALeaseThatHasGone(t *testing.T) {
 
 // The race detector is the judge. A grant that an election has lost is checked again, beside its call.
 func TestAGrantCanBeCheckedAgainAsItsCallEnds(t *testing.T) {
-	m, checked := &Leases{unbounded: true, lessor: new(Lessor)}, make(chan error)
+	m, checked := &Leases{lessor: &Lessor{bound: new(Bound)}}, make(chan error)
 	_, err := m.WithinBound(func(ctx context.Context, _ any) (any, error) {
 		go func() { checked <- proposing.CheckLast(ctx) }()
 		return nil, context.DeadlineExceeded

@@ -2,7 +2,6 @@ package logins
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -60,7 +59,7 @@ func (l *Logins) giveLogins(ctx context.Context, address string, to fleet.Member
 	ctx, cancel := context.WithTimeout(ctx, peering.AskWait)
 	defer cancel()
 	_, err := giveLogins.Call(ctx, l.others.Client, address, givenLogins{peering.RefOf(l.others.Self(), to), known})
-	return err == nil || errors.Is(err, rpc.ErrNoSuchCall)
+	return err == nil
 }
 
 // Bequest has ages, since the members' clocks may differ.

@@ -59,17 +59,15 @@ func TokenForLeader(ctx context.Context) string {
 	return token
 }
 
-// AttachToken puts the token where a member of release 9e8158b looks for it only if the proposal names no term.
-// Such a member would change the term of one that has a token. It leaves any other to Raft, which keeps to it.
+// AttachToken puts the token beside a proposal's entry, in a field that Raft does not read there.
 func AttachToken(m *raftpb.Message, token string) {
-	if token != "" && m.GetTerm() != 0 {
+	if token != "" {
 		m.Snapshot = &raftpb.Snapshot{Data: []byte(token)}
-	} else if token != "" {
-		m.Context = []byte(token)
 	}
 }
 
 // InTurn calls step, which gives Raft a proposal. Raft does not forward one with a token, since this member might lead by then.
+// A follower of release 0.1 that has yet to hear a heartbeat names no term, and puts the token in the context.
 func (o *Order) InTurn(ctx context.Context, m *raftpb.Message, step func(context.Context, *raftpb.Message) error) error {
 	token, named := cmp.Or(string(m.Context), string(m.GetSnapshot().GetData())), fleet.Term(m.GetTerm())
 	if token == "" && !slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return changesLogins(e.Data) }) {

@@ -4,15 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/lease"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -22,7 +17,6 @@ import (
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/oldetcd"
-	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -90,67 +84,21 @@ func (l *Logins) mayRead(ctx context.Context, keys []*mvccpb.KeyValue) bool {
 	})
 }
 
-// askReplaces is answered by a member that applies etcddb.MarkReplacing's grants. Release 9e8158b lacks the call.
+// askReplaces is what a member of release 0.1 asks of the others, before it lets a grant narrow a permission.
 var askReplaces = rpc.New[peering.Ref, rpc.None]("peer/replaces-permissions", pki.Member)
-
-// replacing has the IDs of the members that have answered it.
-var replacing sync.Map
-
-const askReplacesEvery = 5 * time.Second
-
-var errNotAllReplace = status.Error(codes.Unavailable, "requorum: this grant narrows a permission, which needs every member to be upgraded, and to have answered this one since it started")
 
 func (l *Logins) answerReplaces(_ context.Context, ref peering.Ref) (none rpc.None, _ error) {
 	return none, l.others.Expect(ref)
 }
 
-// askWhoReplaces asks the members that have yet to answer, and reports whether none is left.
-func (l *Logins) askWhoReplaces(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, peering.AskWait)
-	defer cancel()
-	var unknown atomic.Bool
-	l.others.Each(func(address string, ref peering.Ref) {
-		if _, known := replacing.Load(ref.Member); known {
-			return
-		}
-		if _, err := askReplaces.Call(ctx, l.others.Client, address, ref); err != nil {
-			unknown.Store(true)
-		} else {
-			replacing.Store(ref.Member, nil)
-		}
-	})
-	return !unknown.Load()
-}
-
-// learnWhoReplaces asks ahead of need, so that a member which fails later holds no grant up.
-func (l *Logins) learnWhoReplaces(ctx context.Context) {
-	for pace.Sleep(ctx, askReplacesEvery) {
-		l.askWhoReplaces(ctx)
-	}
-}
-
-// ReplacingPermission makes a grant replace the role's old permission on that range, in one entry. A member that
-// would apply that as stock etcd does would differ from the others, so with one, such a grant is refused.
+// ReplacingPermission makes a grant replace the role's old permission on that range, in one entry.
 func (l *Logins) ReplacingPermission(grant grpc.UnaryHandler) grpc.UnaryHandler {
 	return func(ctx context.Context, req any) (any, error) {
-		r, grants := req.(*pb.AuthRoleGrantPermissionRequest)
-		if !grants {
-			return grant(ctx, req)
+		if r, grants := req.(*pb.AuthRoleGrantPermissionRequest); grants {
+			etcddb.MarkReplacing(r, true)
 		}
-		all := l.askWhoReplaces(ctx)
-		if !all && etcddb.LeavesOldRights(l.permissionsOf(r.Name), r.Perm) {
-			return nil, errNotAllReplace
-		}
-		etcddb.MarkReplacing(r, all)
-		return grant(ctx, r)
+		return grant(ctx, req)
 	}
-}
-
-func (l *Logins) permissionsOf(role string) []*authpb.Permission {
-	tx := schema.NewAuthBackend(l.etcd.Logger(), l.etcd.Backend()).ReadTx()
-	tx.RLock()
-	defer tx.RUnlock()
-	return tx.UnsafeGetRole(role).GetKeyPermission()
 }
 
 // MayRenew is etcd's rule, by the users that this member has applied. etcd itself words any refusal.

@@ -2,7 +2,6 @@ package logins
 
 import (
 	"context"
-	"errors"
 	"math"
 	"sync"
 	"time"
@@ -117,7 +116,7 @@ func (l *Logins) fetchLoginsFrom(ctx context.Context, address string, ref peerin
 	if err == nil {
 		l.uses.inherit(known, asked)
 	}
-	return err == nil || errors.Is(err, rpc.ErrNoSuchCall)
+	return err == nil
 }
 
 func (l *Logins) swapMatches(_ context.Context, req MatchesRequest) ([]match, error) {

@@ -134,7 +134,6 @@ func (l *Logins) StillIn(ctx context.Context) error {
 }
 
 // inAfterWait has a change stop, just before it goes to the log, if its login has ended since it was checked.
-// A leader of the first release would let it in.
 func (l *Logins) inAfterWait(ctx context.Context) context.Context {
 	t, in := ctx.Value(loggedIn{}).(token)
 	if !in {

@@ -117,7 +117,6 @@ func (l *Logins) Share(ctx context.Context) {
 	go l.fetchLogins(ctx)
 	go l.tellMissed(ctx)
 	go l.writeNews(ctx)
-	go l.learnWhoReplaces(ctx)
 	for shared := time.Now(); pace.Sleep(ctx, shareEvery()); {
 		now := time.Now()
 		l.uses.prune(now)

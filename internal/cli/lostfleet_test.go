@@ -107,7 +107,7 @@ func TestALostFleetsAuthorityLeavesNoNewFieldInTheLedger(t *testing.T) {
 	o.run(0, "restore", "--all", "--latest", "--accept-data-loss", "--confirm-stopped", "--reason", "lost", "--authority", dir)
 	settings, err := o.Store.Settings(t.Context())
 	require.NoError(t, err)
-	require.Zero(t, settings)
+	require.Equal(t, fleet.Settings{Version: fleet.NewestVersion}, settings)
 }
 
 func TestARestoreSaysIfTheStoreLacksTheSettings(t *testing.T) {

@@ -266,10 +266,10 @@ func (s *Server) reconstruct(ctx context.Context, req message.RestoreRequest) (n
 		endLoan := s.LendBackups(machine.ID, req.Cluster, req.As)
 		made, err = api.Reconstruct.Call(ctx, s.Agents, machine.Agent, aimed)
 		endLoan()
-		switch reason := fleet.ReasonOf(err); {
-		case reason == fleet.Busy:
+		switch fleet.ReasonOf(err) {
+		case fleet.Busy:
 			time.Sleep(time.Second)
-		case reason == fleet.NotPlaced:
+		case fleet.NotPlaced:
 			machines = slices.DeleteFunc(machines, func(m scheduling.Machine) bool { return m.ID == machine.ID })
 		default:
 			return made, machine.ID, err

@@ -38,8 +38,9 @@ const (
 	batchLimit = 1000
 )
 
-// compactionRest is etcd's own pause between the batches of a compaction. Tests lengthen it.
-var compactionRest = 10 * time.Millisecond
+// A compaction rests for compactionRest after each compactionRows, which tests change. It lists those rows from memory, and
+// commits even if it has deleted none of them, so they are ten times etcd's own number.
+var compactionRest, compactionRows = 10 * time.Millisecond, 10_000
 
 // etcdConfig is embed's defaults with Requorum's changes. The member builds the server itself, as
 // embed does, because embed starts Raft at once and opens no client port without a quorum.
@@ -88,7 +89,8 @@ func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 
 		QuotaBackendBytes: m.Tuning.Quota(), BackendFreelistType: bbolt.FreelistMapType,
 		BackendBatchInterval: BatchInterval, BackendBatchLimit: batchLimit,
-		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: m.Tuning.Compaction, CompactionSleepInterval: compactionRest,
+		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: m.Tuning.Compaction,
+		CompactionSleepInterval: compactionRest, CompactionBatchLimit: compactionRows,
 
 		LeaseCheckpointInterval: leases.CheckpointEvery,
 

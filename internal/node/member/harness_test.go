@@ -53,7 +53,7 @@ func TestMain(m *testing.M) {
 		logins.TokenIdle = idle
 	}
 	if os.Getenv(endlessCompaction) != "" {
-		compactionRest = time.Hour
+		compactionRest, compactionRows = time.Hour, 1000
 	}
 	var config Config
 	flags := pflag.NewFlagSet("member", pflag.ExitOnError)

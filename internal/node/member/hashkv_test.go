@@ -23,3 +23,20 @@ func TestHashKVHashesTheCurrentKeysAfterACompactionAtZero(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, named.Hash, current.Hash)
 }
+
+// etcd would answer with what the compaction hashed, which is given no values.
+func TestHashKVAtACompactionsRevisionCoversTheValues(t *testing.T) {
+	t.Parallel()
+	hashOf := func(value string) uint32 {
+		c := newCluster(t)
+		p := c.form(1)[0]
+		serve(time.Hour, p)
+		client := p.client()
+		revision := c.put(client, "k", value)
+		require.NoError(t, errOf(client.Compact(c.context(), revision, clientv3.WithCompactPhysical())))
+		reply, err := client.HashKV(c.context(), p.Address.Client, revision)
+		require.NoError(t, err)
+		return reply.Hash
+	}
+	require.NotEqual(t, hashOf("one"), hashOf("another"))
+}

@@ -56,7 +56,7 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 	case *pb.MemberListRequest:
 		ctx, handler = logins.As(ctx, ""), m.listAtStableAddress(handler)
 	case *pb.HashKVRequest:
-		handler = m.withLogin(hashCurrent(handler))
+		handler = m.withLogin(handler)
 	case *pb.LeaseTimeToLiveRequest:
 		handler = m.withLogin(m.leases.TimeLeft(ctx, r, handler))
 	case *pb.LeaseGrantRequest:

@@ -195,8 +195,8 @@ type batchTx struct {
 	// published is the end of the key rows as of the last Unlock.
 	published keyRow
 	sweeping  sweeping
-	// lot is what that compaction has read and deleted under this lock.
-	lot lot
+	// doomed are the keys of the rows that this compaction has deleted under this lock, and that are still there.
+	doomed [][]byte
 	// first is the change that waits for the applier's next lock. Only the applier uses it.
 	first func(backend.UnsafeReadWriter)
 }
@@ -239,18 +239,18 @@ func (t *batchTx) Unlock() {
 
 func (t *batchTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
 	t.sweeping.note(bucket, end)
-	keys, values = t.writer.UnsafeRange(bucket, key, end, limit)
-	if t.sweeping != 0 && isKeys(bucket) {
-		t.lot = lot{keys: keys, values: values}
+	if t.sweeping == 0 || !isKeys(bucket) {
+		return t.writer.UnsafeRange(bucket, key, end, limit)
 	}
-	return keys, values
+	keys = t.writer.b.listKeys(place(key), place(end), limit)
+	return keys, make([][]byte, len(keys))
 }
 
 func (t *batchTx) UnsafeDelete(bucket backend.Bucket, key []byte) {
 	if t.sweeping == 0 || !isKeys(bucket) {
 		t.writer.UnsafeDelete(bucket, key)
 	} else if !t.sweeping.spares(bucket, key) {
-		t.lot.doom(key)
+		t.doomed = append(t.doomed, key)
 	}
 }
 

@@ -144,6 +144,20 @@ func (k *keyRows) from(at keyRow) iter.Seq[keyRow] {
 	}
 }
 
+// upTo returns the row at the place and those just before it, in order and count in all. It returns none if there is no such row.
+func (k *keyRows) upTo(at keyRow, count int) (rows []keyRow) {
+	if _, found := k.find(at); !found {
+		return nil
+	}
+	chunk, i := k.locate(at)
+	for rest := k.chunks[chunk][:i+1]; ; rest = k.chunks[chunk] {
+		rows = slices.Concat(rest[max(len(rest)+len(rows)-count, 0):], rows)
+		if chunk--; chunk < 0 || len(rows) == count {
+			return rows
+		}
+	}
+}
+
 // remove takes out a row that find has found.
 func (k *keyRows) remove(at keyRow) {
 	chunk, i := k.locate(at)

@@ -4,56 +4,105 @@ import (
 	"bytes"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"requorum/internal/node/threads"
 )
 
-// etcd deletes up to 1,000 rows in one commit, however large they are. bbolt writes the rows that shared their
-// pages anew before it frees any, so one commit could double the file. Here the deletions go in steps.
+// etcd's compaction reads every row of the database with the writers' lock held, and deletes up to 1,000 in one commit
+// however large they are. Here it is given only the rows' keys, from the table. What it deletes is noted, and then goes
+// in small steps. Each step reads its pages first, so that it holds the lock only to write them.
+//
+// etcd also hashes the values that it is given, so that hash is wrong. See etcdhooks.ForgetCompactionHashes.
 
 const (
-	// stepBytes is about how much of the file one commit of a compaction touches.
-	stepBytes = 4 << 20
+	// A step ends at stepBytes of rows, since bbolt writes their pages anew before it frees any, and the file grows by that.
+	// It also ends at stepRows, or at stepPlaces that lie apart, each of which costs the disk about two requests.
+	stepBytes, stepRows, stepPlaces = 4 << 20, 1000, 24
+	// bbolt merges a leaf that is left with one row into the leaf before. Reading the rowsBefore a deleted one brings that in.
+	rowsBefore = 2
 	// crampedRest is how often a compaction that waits for room looks again.
 	crampedRest = 100 * time.Millisecond
 )
 
-// lot is one batch of a compaction.
-type lot struct {
-	// keys and values are the rows that it has yet to pass.
-	keys, values [][]byte
-	// steps have the keys to delete, and bytes is what the last one spans.
-	steps [][][]byte
-	bytes int
+// listKeys returns the keys of the rows from one place up to another, without the mark that a deletion's has at its end.
+func (t *Table) listKeys(from, to keyRow, limit int64) (keys [][]byte) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for r := range t.keys.from(from) {
+		if !r.before(to) || int64(len(keys)) == limit {
+			break
+		}
+		keys = append(keys, r.key())
+	}
+	return keys
 }
 
-// doom only notes a deletion, since etcd goes on reading pages that a commit could free.
-func (l *lot) doom(key []byte) {
-	if len(l.steps) == 0 || l.bytes >= stepBytes {
-		l.steps, l.bytes = append(l.steps, nil), 0
-	}
-	for ; len(l.keys) > 0 && bytes.Compare(l.keys[0], key) <= 0; l.keys, l.values = l.keys[1:], l.values[1:] {
-		l.bytes += len(l.values[0])
-	}
-	last := &l.steps[len(l.steps)-1]
-	*last = append(*last, bytes.Clone(key))
+func (r keyRow) key() []byte {
+	return mvcc.RevToBytes(mvcc.Revision{Main: int64(r.revision), Sub: int64(r.part)}, mvcc.NewRevBytes())
 }
 
-// sweep makes the lot's deletions. Between two steps it gives up the lock, which commits.
+// sweep deletes what a compaction has doomed under this lock. It gives the lock up meanwhile.
 func (t *batchTx) sweep() {
-	b, steps := t.writer.b, t.lot.steps
-	t.lot = lot{}
-	for i, step := range steps {
-		if i > 0 || b.wouldOverdraw() {
-			t.Unlock()
-			for b.wouldOverdraw() {
-				time.Sleep(crampedRest)
-			}
-			t.LockOutsideApply()
+	if doomed := t.doomed; len(doomed) > 0 {
+		t.doomed = nil
+		t.Unlock()
+		t.writer.b.DeleteRows(doomed)
+		t.LockOutsideApply()
+	}
+}
+
+// DeleteRows deletes committed rows of the key bucket, in several commits. Their keys must be in order, and may lack the
+// mark of a deletion. A row that has gone already is passed over. The caller must not hold the batch's lock.
+func (b *Backend) DeleteRows(keys [][]byte) {
+	defer threads.Toil(1)()
+	for len(keys) > 0 {
+		for b.wouldOverdraw() {
+			time.Sleep(crampedRest)
 		}
+		began := time.Now()
+		var step [][]byte
+		step, keys = b.readStep(keys)
+		b.batch.LockOutsideApply()
 		for _, key := range step {
-			t.writer.UnsafeDelete(schema.Key, key)
+			b.batch.writer.UnsafeDelete(schema.Key, key)
+		}
+		b.batch.Unlock() // which commits
+		// A server's clients get half of the time, and so a disk that is capped never reaches its cap for this.
+		if b.inUse != nil && len(keys) > 0 {
+			time.Sleep(time.Since(began))
 		}
 	}
+}
+
+// readStep brings the next step's pages into memory. It returns that step's whole keys, and the keys that are left.
+func (b *Backend) readStep(keys [][]byte) (step, left [][]byte) {
+	tx := b.ConcurrentReadTx()
+	defer tx.RUnlock()
+	var unread keyRow
+	for size, places := 0, 0; len(keys) > 0 && size < stepBytes && len(step) < stepRows && places < stepPlaces; keys = keys[1:] {
+		b.mu.RLock()
+		rows := b.keys.upTo(place(keys[0]), rowsBefore+1)
+		b.mu.RUnlock()
+		if len(rows) == 0 {
+			continue
+		}
+		if !rows[0].before(unread) {
+			places++
+		}
+		for i, r := range rows {
+			if r.before(unread) {
+				continue
+			}
+			found, values := tx.UnsafeRange(schema.Key, r.key(), r.next().key(), 1)
+			size, unread = size+len(values[0]), r.next()
+			if i == len(rows)-1 {
+				step = append(step, bytes.Clone(found[0]))
+			}
+		}
+	}
+	return step, keys
 }
 
 // wouldOverdraw reports whether a step must wait. While a snapshot is open, no page that it frees can be used again.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 )
 
 // halfDeleted has large values, of which every other is deleted.
@@ -33,6 +34,63 @@ func TestACompactionOfLargeValuesHardlyGrowsTheFile(t *testing.T) {
 	require.NoError(t, err)
 	_, left := table.Rows(table.Heading().End)
 	require.Len(t, left, values/2+1)
+}
+
+// counting notes the key rows that are read through a backend's batch, and through its concurrent readers.
+type counting struct {
+	backend.Backend
+	locked, beside *atomic.Int64
+}
+
+func (c counting) BatchTx() backend.BatchTx { return countingBatch{c.Backend.BatchTx(), c.locked} }
+func (c counting) ConcurrentReadTx() backend.ReadTx {
+	return countingReader{c.Backend.ConcurrentReadTx(), c.beside}
+}
+
+type countingBatch struct {
+	backend.BatchTx
+	rows *atomic.Int64
+}
+
+func (c countingBatch) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
+	keys, values = c.BatchTx.UnsafeRange(bucket, key, end, limit)
+	if isKeys(bucket) {
+		c.rows.Add(int64(len(keys)))
+	}
+	return keys, values
+}
+
+type countingReader struct {
+	backend.ReadTx
+	rows *atomic.Int64
+}
+
+func (c countingReader) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
+	keys, values = c.ReadTx.UnsafeRange(bucket, key, end, limit)
+	c.rows.Add(int64(len(keys)))
+	return keys, values
+}
+
+func TestACompactionReadsOnlyAroundWhatItDeletesAndNotUnderTheLock(t *testing.T) {
+	const keys, every = 5000, 50
+	path := newPath(t)
+	s := summed(t, path).fill(keys, 100)
+	for i := 0; i < keys; i += every {
+		s.DeleteRange(fmt.Appendf(nil, "key%07d", i), nil)
+	}
+	s.Put([]byte("last"), nil, lease.NoLease)
+	b, reads := s.backend.(*Backend), counting{locked: new(atomic.Int64), beside: new(atomic.Int64)}
+	b.ForceCommit()
+	reads.Backend = b.Backend
+	b.Backend, b.batch.writer.src = reads, reads.BatchTx()
+	<-s.compact(s.Rev())
+	require.Zero(t, reads.locked.Load())
+	require.LessOrEqual(t, reads.beside.Load(), int64(keys/every*(rowsBefore+2)), "each key leaves a row and a deletion")
+	s.close()
+	table, err := Read(path)
+	require.NoError(t, err)
+	_, left := table.Rows(table.Heading().End)
+	require.Len(t, left, keys-keys/every+1)
 }
 
 func TestACompactionOnAShortDiskWaitsForAnOpenSnapshot(t *testing.T) {

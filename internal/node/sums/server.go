@@ -61,6 +61,7 @@ func (g *Guard) NewServer(c config.ServerConfig) (_ *etcdserver.EtcdServer, err 
 	}()
 	if g.server, err = etcdhooks.NewServer(c); err == nil {
 		etcdhooks.PauseCompactor(g.server)
+		etcdhooks.ForgetCompactionHashes(g.server)
 	}
 	p := <-proved
 	if err != nil {

@@ -53,6 +53,8 @@ type MemberState struct {
 	Mirrors []MirrorStatus `json:"mirrors,omitempty"`
 	// ShutBy is set only before etcd runs. It is the last entry on its volume, if the CORRUPT alarm is up by then.
 	ShutBy fleet.Index `json:"shutBy,omitempty"`
+	// BootWork is set only before etcd runs. It is in bytes, and grows for as long as the boot makes progress.
+	BootWork int64 `json:"bootWork,omitzero"`
 	// Floor has no Starts; the agent adds them.
 	Floor fleet.Floor `json:"floor,omitzero"`
 	// Promise is the last that its volume has synced.

@@ -159,7 +159,7 @@ func (p *planner) lastStall(m fleet.Member) (Condition, bool) {
 	return Condition{}, false
 }
 
-// neverBoots reports whether a member has been booting for far longer than its data could take, as on a
+// neverBoots reports whether a boot has made no progress for far longer than its data could take, as on a
 // sector that can't be read. With no idea of the size it is not judged.
 func (p *planner) neverBoots(m fleet.Member) bool {
 	if !p.lasted(p.boot(m)) {
@@ -189,7 +189,14 @@ func (p *planner) bootBytes() (bytes int64, known bool) {
 	return bytes, known
 }
 
-// boot holds while a member boots, and waits for nothing else.
+const (
+	// A boot has made progress when its work has grown by bootStep. Answering looks never adds that much.
+	bootStep = 16 << 20
+	// With a short page cache a boot reads its database several times. One that has read it bootPasses times goes in circles.
+	bootPasses = 32
+)
+
+// boot holds while a member boots, and waits for nothing else. It begins again whenever the boot makes progress.
 func (p *planner) boot(m fleet.Member) watch {
 	s := p.Volumes[m.Volume]
 	if s.Member == nil || s.Member.Booted || s.Agent == nil || p.uncompared(m) || p.fillsMirror(m) {
@@ -199,7 +206,8 @@ func (p *planner) boot(m fleet.Member) watch {
 		return watch{}
 	}
 	bytes, _ := p.bootBytes()
-	booting := Condition{timer: stalled, Volume: m.Volume, Generation: p.Cluster.Generation, Progress: [3]uint64{uint64(s.Agent.Starts)}}
+	steps := min(s.Member.BootWork, bootPasses*(bytes+bootStep)) / bootStep
+	booting := Condition{timer: stalled, Volume: m.Volume, Generation: p.Cluster.Generation, Progress: [3]uint64{uint64(s.Agent.Starts), uint64(steps)}}
 	return watch{booting, yes, bootGrace + timeFor(bytes, bootBytesPerSecond)}
 }
 

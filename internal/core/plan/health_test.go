@@ -95,6 +95,26 @@ func TestABootHasAnEndThatGrowsWithTheData(t *testing.T) {
 	require.Contains(t, s.member(3).Evict.Why, "boot does not end")
 }
 
+func TestABootIsWaitedForWhileItMakesProgress(t *testing.T) {
+	const size = 2 << 30
+	for name, c := range map[string]struct {
+		eachMinute int64
+		givenUp    bool
+	}{
+		"seventeen share a disk that reads a page at a time": {40 << 20, false},
+		"it only answers looks":                              {100 << 10, true},
+		"it reads its database without end":                  {size, true},
+	} {
+		s := healthy(3)
+		s.see(1, func(v *Seen) { v.Member.Bytes = size })
+		for minute := int64(0); minute < 120 && s.member(3).Evict == nil; minute++ {
+			s.see(3, func(v *Seen) { v.Member = &message.MemberState{BootWork: minute * c.eachMinute} })
+			s.after(time.Minute)
+		}
+		require.Equal(t, c.givenUp, s.member(3).Evict != nil, name)
+	}
+}
+
 func TestVotersThatNameALeaderAndCommitNothingAreRecovered(t *testing.T) {
 	for commits, want := range map[fleet.Index]fleet.Phase{0: fleet.Closing, 1: fleet.Open} {
 		s := healthy(3)

@@ -70,7 +70,8 @@ func (m *member) controlCalls() http.Handler {
 // member has another identity by the end, since the floor of one generation must not pass for another's.
 func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	if !m.isBooted() {
-		return message.MemberState{Mirrors: m.mirrors(), ShutBy: m.shutBy(), Toiling: m.log.Load() != nil && m.pulse.toils(m.node)}, m.expect(id)
+		toiling := m.log.Load() != nil && m.pulse.toils(m.node)
+		return message.MemberState{Mirrors: m.mirrors(), ShutBy: m.shutBy(), Toiling: toiling, BootWork: bootWork()}, m.expect(id)
 	}
 	now := m.standing()
 	s := message.MemberState{

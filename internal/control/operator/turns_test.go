@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,6 +69,25 @@ func TestLooksGoInOrderOfNeed(t *testing.T) {
 		last.end()
 		synctest.Wait()
 		require.Equal(t, []string{"important", "old", "new", "gathering"}, order)
+	})
+}
+
+func TestTheMostExposedOfTheClustersThatTakeWritesIsLookedAtFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, _ := testTurns()
+		last := takeAll(o, reconcile.RoutineLooks, admission.Repair)
+		var order []int
+		for _, voters := range []int{5, 3, 2, 1} {
+			c := fleet.Cluster{State: fleet.State{Phase: fleet.Open, Opened: 1, Members: slices.Repeat([]fleet.Member{{Role: fleet.Voter}}, voters)}}
+			var turn *claim
+			turn = o.claim(reconcile.Looking, reconcile.NeedOf(&c, false, false, time.Now(), time.Now()), func() {
+				order = append(order, voters)
+				go turn.end()
+			})
+		}
+		last.end()
+		synctest.Wait()
+		require.Equal(t, []int{1, 2, 5, 3}, order)
 	})
 }
 

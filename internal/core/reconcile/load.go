@@ -63,11 +63,14 @@ func standingOf(c *fleet.Cluster, urgent bool) Standing {
 }
 
 // NeedOf places a look in the queue. Recoveries that are under way go first, oldest first: thousands that
-// took turns at their looks would all end last. The others go in the order that they asked.
+// took turns at their looks would all end last. Of the clusters that take writes, those with the fewest voters go first,
+// since one more failure would cost them most. Equals go in the order that they asked.
 func NeedOf(c *fleet.Cluster, urgent, first bool, since, now time.Time) admission.Request {
 	r := admission.Request{Class: admission.Repair, Priority: c.Spec.Priority, Since: now, Queued: now}
 	switch {
-	case !urgent || c.Opened == 0:
+	case c.Opened == 0:
+	case !urgent:
+		r.Class = exposureOf(c)
 	case c.Blocked != nil || c.Deleting:
 		r.Class = admission.Fragile
 	case c.Phase != fleet.Open:
@@ -78,4 +81,22 @@ func NeedOf(c *fleet.Cluster, urgent, first bool, since, now time.Time) admissio
 		r.Class = admission.Overtake
 	}
 	return r
+}
+
+// exposureOf goes by the record alone. After a zone's loss nearly every cluster lacks a member, but only those that were
+// recovered have fewer than three voters on record.
+func exposureOf(c *fleet.Cluster) admission.Class {
+	voters := 0
+	for _, m := range c.Members {
+		if m.Role == fleet.Voter {
+			voters++
+		}
+	}
+	switch voters {
+	case 1:
+		return admission.OneCopy
+	case 2:
+		return admission.NoSpare
+	}
+	return admission.Repair
 }

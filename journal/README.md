@@ -91,6 +91,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Hot recovery on separate machines](decisions/hot-recovery-at-scale.md). The first hot recoveries on separate machines.
 - [What broke at 2 and 8 GB](decisions/real-sizes.md). The first databases of 2 and 8 GB.
 - [The storm at real sizes, and the full fleet](decisions/the-real-sizes.md). `storm-real` and `harborline`, every run.
+- [Where the time goes in release 0.1](decisions/where-the-time-goes-in-0.1.md). The full fleet and real sizes, phase by phase, beside the hardware's limit.
 - [The full fleet again](decisions/the-full-fleet-again.md). What clients waited for, and how many members one host carries.
 - [A copy must not own the disk](decisions/pacing-repairs.md). Sharing a disk between a copy and tenants' writes.
 - [Filling joiners before they join](decisions/filling-joiners.md). Who is copied first, and from where.
@@ -98,7 +99,8 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Stalls during a repair](decisions/stalls-during-a-repair.md). Comparisons, mirrors' backlogs, backups and slow appliers.
 - [A zone that returns is not copied again](decisions/a-zone-that-returns.md). Catching old volumes up from the log.
 - [Filling a rack](decisions/seats.md). Placement in a nearly full rack.
-- [Placing by bytes](decisions/placing-by-bytes.md). Disk and memory, against counts.
+- [Placing by bytes](decisions/placing-by-bytes.md). Disk and memory, against counts, and seats that settle before a volume is made.
+- [The order of looks](decisions/the-order-of-looks.md). Why lone voters waited 42 s for a second database.
 - [Who gives way when a shared disk runs short](decisions/sharing-a-disk.md). Who is refused when a disk runs short.
 - [Bounding a member's memory](decisions/sharing-memory.md). Bounding replies.
 

@@ -173,7 +173,7 @@ func foreseeBytes(req api.WhatIfRequest, records []fleet.Cluster, view api.Overv
 		zoneLives[m.Zone] = zoneLives[m.Zone] || alive[m.ID]
 	}
 	for _, m := range placesLeft(view, drained) {
-		spare = spare.Plus(oneIf(alive[m.ID]), m.Room.Spare(room.Recovery))
+		spare = spare.Plus(oneIf(alive[m.ID]), m.Room.Spare(room.Regrowth))
 	}
 	for _, v := range volumes {
 		movable[v.ID] = !v.Local && !req.WithVolumes && v.Status == scheduling.Available && (v.Zone == "" || zoneLives[v.Zone])

@@ -60,7 +60,7 @@ func (o *Operator) surroundings(seen *plan.Observation) {
 	settings := o.store.CachedSettings()
 	picture := o.hints.pictureWith(settings.Drained)
 	seen.Operator, seen.Machines, seen.Zones, seen.Nonce = o.id, picture.machines, picture.zones, nonce()
-	seen.Remainder = picture.remainder
+	seen.Remainder, seen.Booked = picture.remainder, o.inventory.rooms.bookings()
 	seen.Policy = plan.Policy{Lease: max(o.Lease, settings.LongestLease), Clocks: o.Clocks, Mirror: settings.Mirror, Cold: o.Cold, Clusters: o.store.Count()}
 	seen.Policy.Retention, seen.Policy.Rebalance = o.Backups.request(seen.Cluster).Retain, settings.Policy().Rebalance
 	seen.Policy.Version = o.store.FleetVersion()

@@ -38,6 +38,20 @@ func (r *rooms) describe(machines []plan.Machine) {
 	}
 }
 
+// bookings returns the latest count, which is never changed.
+func (r *rooms) bookings() plan.Bookings {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.booked
+}
+
+func (r *rooms) replaceBookings(booked plan.Bookings) (earlier plan.Bookings) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	earlier, r.booked = r.booked, booked
+	return earlier
+}
+
 // called notes how a call ended. While the scheduler itself is in doubt, that says nothing of a machine.
 func (r *rooms) called(call scheduling.Call, err error, doubted bool) {
 	r.mu.Lock()
@@ -76,10 +90,11 @@ func (o *Operator) keepBooking(ctx context.Context) {
 				})
 			}
 		}
-		r := o.inventory.rooms
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.booked, next = booked, began.Add(min(bookRest*time.Since(began), listSettled))
+		earlier := o.inventory.rooms.replaceBookings(booked)
+		next = began.Add(min(bookRest*time.Since(began), listSettled))
+		for _, name := range booked.NewlySeated(earlier) {
+			o.crew.wake(name)
+		}
 	})
 }
 

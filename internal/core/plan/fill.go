@@ -7,6 +7,7 @@ import (
 	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/room"
 )
 
 // A joiner gets its data before it is added as a learner: from the archive if it has most of it, and otherwise from any
@@ -46,6 +47,7 @@ func (p *planner) fillJoiners(quorum message.MemberState, class admission.Class)
 	for _, m := range waiting {
 		request, class := &message.FillRequest{Identity: p.Cluster.Identity(m), Sources: sources, Urgent: urgent && m.ID == first.ID}, class
 		request.AnyOrder = p.Policy.Version >= fleet.Version02
+		request.Small = p.Policy.Version >= fleet.Version02 && quorum.Bytes < room.LargeDatabase
 		if request.Urgent {
 			class = min(class, admission.OneCopy)
 		} else if urgent && received(first) == 0 { // once the first has the source's turn, it passes its copy on

@@ -45,6 +45,20 @@ func TestJoinersAreFilledSideBySideFromVotersThatWereCompared(t *testing.T) {
 	require.Equal(t, []string{"fill c.4 on m4", "propose add-learner 100000005 through c.1"}, s.next(), "one that can't be filled is left to Raft")
 }
 
+func TestACopyIsCalledSmallOnlyOnceEveryMemberKnowsThatWord(t *testing.T) {
+	small := func(bytes int64, version fleet.Version) bool {
+		s := growing(3)
+		s.Policy.Version = version
+		for n := 1; n <= 3; n++ {
+			s.see(n, func(v *Seen) { v.Member.Bytes = bytes })
+		}
+		return s.fills()[0].Fill.Small
+	}
+	require.True(t, small(64<<20, fleet.Version02))
+	require.False(t, small(64<<20, fleet.Version01))
+	require.False(t, small(2<<30, fleet.Version02))
+}
+
 func TestALoneVoterSendsOneUrgentCopyFirst(t *testing.T) {
 	s := growing(1)
 	first := s.fills()

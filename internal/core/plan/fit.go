@@ -44,13 +44,22 @@ type demand struct {
 }
 
 func (p *planner) demandOf(m fleet.Member) demand {
-	d := demand{room.ForMember(p.databaseBytes()), room.Recovery}
+	d := demand{room.ForMember(p.databaseBytes()), p.purposeOfCopy()}
 	if !m.Fresh {
 		d.Disk = 0 // a volume that can move brings its own
 	} else if p.Cluster.Opened == 0 || len(p.members(p.serving)) >= p.Cluster.Spec.Members {
 		d.Purpose = room.Choice
 	}
 	return d
+}
+
+// purposeOfCopy gives a disk's reserve only to a cluster that is down, or runs on one database. A machine that is into
+// its reserve refuses puts to the tenants that have grown on it, and a further voter is not worth that.
+func (p *planner) purposeOfCopy() room.Purpose {
+	if p.next.Phase != fleet.Open || p.onOneDatabase() {
+		return room.Recovery
+	}
+	return room.Regrowth
 }
 
 // takes reports whether the machine has both a place and the bytes for a member.
@@ -78,13 +87,13 @@ func (p *planner) leaveUnfitMachines() {
 // unfit asks for less than choose does, so that no member goes back and forth.
 func (p *planner) unfit(m fleet.Member) string {
 	s := p.Volumes[m.Volume]
-	at := p.Machines[s.Where.Machine]
+	at, purpose := p.Machines[s.Where.Machine], p.purposeOfCopy()
 	switch left := p.databaseBytes() - p.heldBytes(m); {
 	case !s.atHand() || s.booted() && s.Member.Applied > 0:
 	case at.Failing && !s.placed():
 		return "the scheduler can't start it on its machine"
-	case !at.Room.Disk.Takes(left, room.Recovery):
-		return fmt.Sprintf("its copy needs %d MB more, and its machine has %d MB to spare", left/1e6, at.Room.Disk.Spare(room.Recovery)/1e6)
+	case !at.Room.Disk.Takes(left, purpose):
+		return fmt.Sprintf("its copy needs %d MB more, and its machine has %d MB to spare", left/1e6, at.Room.Disk.Spare(purpose)/1e6)
 	}
 	return ""
 }

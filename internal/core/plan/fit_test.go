@@ -53,7 +53,7 @@ func TestASeatIsGivenUpIfItCannotTakeTheMember(t *testing.T) {
 	}
 }
 
-func TestTheReserveIsForAClusterThatIsShortOfAVoter(t *testing.T) {
+func TestTheReserveIsOnlyForAClusterOnOneDatabase(t *testing.T) {
 	s := large()
 	s.leaveFree(3, 0)
 	s.leaveFree(4, 18*gib)
@@ -61,7 +61,84 @@ func TestTheReserveIsForAClusterThatIsShortOfAVoter(t *testing.T) {
 	require.Empty(t, s.successorGoesTo())
 	require.True(t, AwaitsRoom(s.Cluster, 8*gib, s.Machines))
 	s.kill(3)
-	require.Equal(t, machineID(4), s.successorGoesTo())
+	require.Empty(t, s.successorGoesTo(), "the tenants of that machine would be refused puts")
+
+	s = alone()
+	s.leaveFree(2, 18*gib)
+	for n := 3; n <= 5; n++ {
+		s.leaveFree(n, 9*gib)
+	}
+	require.Equal(t, []fleet.MachineID{"m2"}, s.creates())
+}
+
+// alone is a cluster that wants three members, and has one with a database of 8 GiB.
+func alone() *scene {
+	s := large()
+	s.Cluster.Members = s.Cluster.Members[:1]
+	delete(s.Volumes, vol(2))
+	delete(s.Volumes, vol(3))
+	s.Volumes[vol(1)].Member.Membership = s.membership()
+	return s
+}
+
+// creates returns the machines on which the next passes would make volumes.
+func (s *scene) creates() (on []fleet.MachineID) {
+	s.after(0)
+	for _, step := range s.last.Steps {
+		if step.Kind() == "create" {
+			on = append(on, step.Machine)
+		}
+	}
+	return on
+}
+
+func TestASecondDatabaseTakesAReserveOnlyIfItMust(t *testing.T) {
+	for roomy := 2; roomy <= 5; roomy++ {
+		s := alone()
+		for n := 2; n <= 5; n++ {
+			s.leaveFree(n, 18*gib)
+		}
+		s.machine(roomy, func(m *Machine) { m.Room.Disk.Free, m.Zone, m.Volumes = 30*gib, "z1", 30 })
+		require.Equal(t, machineID(roomy), s.creates()[0])
+	}
+}
+
+func TestAFurtherCopyIsGivenUpBeforeItTakesTheReserve(t *testing.T) {
+	s := large()
+	s.kill(3)
+	s.member(3).Evict = &fleet.Eviction{Why: "a test"}
+	s.add(fleet.Learner)
+	s.see(4, func(v *Seen) { v.Member.Applied, v.Member.Bytes = 0, gib })
+	s.leaveFree(4, 20*gib)
+	s.after(absentGrace)
+	require.NotNil(t, s.member(4).Evict)
+}
+
+func TestALargeMembersVolumeIsMadeOnlyOnceItsSeatIsBooked(t *testing.T) {
+	s := large()
+	count := func(others ...Seated) {
+		s.Booked = Bookings{}
+		s.Booked.Count(&s.Cluster, func(v fleet.VolumeID) (fleet.MachineID, int64) {
+			return s.Volumes[v].Where.Machine, 8 * gib
+		})
+		seat := s.Booked[s.member(4).Seat]
+		seat.seated = append(seat.seated, others...)
+		s.Booked[s.member(4).Seat] = seat
+	}
+	s.Booked = Bookings{}
+	s.leaveFree(3, 0)
+	require.Empty(t, s.successorGoesTo())
+	first, earlier := s.member(4).Seat, s.Booked
+	count(Seated{"smaller.4", room.ForMember(7 * gib)})
+	require.Contains(t, s.Booked.NewlySeated(earlier), s.Cluster.Spec.Name)
+	require.Empty(t, s.Booked.NewlySeated(s.Booked))
+	require.Equal(t, first, s.successorGoesTo(), "it is the smaller that must pick again")
+
+	count(Seated{"larger.4", room.ForMember(9 * gib)})
+	require.Empty(t, s.successorGoesTo())
+	require.NotContains(t, []fleet.MachineID{"", first}, s.member(4).Seat)
+	count()
+	require.Equal(t, s.member(4).Seat, s.successorGoesTo())
 }
 
 func TestACopyGoesToTheMachineWithFewerBytes(t *testing.T) {

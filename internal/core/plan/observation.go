@@ -36,6 +36,8 @@ type Observation struct {
 	Machines map[fleet.MachineID]Machine
 	// Zones indexes Machines, and is shared too. If nil, it is made from them.
 	Zones Zones
+	// Booked is the latest count of every cluster's bookings, and is shared too. If nil, no seat waits to be counted.
+	Booked Bookings
 	// Remainder is RemainderOf the Machines.
 	Remainder *Remainder
 	// Backup is the newest one, if the cluster was blocked and the store has any.

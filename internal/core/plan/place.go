@@ -7,6 +7,7 @@ import (
 
 	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/room"
 	"requorum/internal/core/scheduling"
 )
 
@@ -14,9 +15,9 @@ import (
 // stale view of the loads, and would otherwise all pick the emptiest machine.
 const scatter = 8
 
-// candidates is how many of a zone's machines, all as well spread as can be, are compared by load.
-// Large copies set loads further apart than scatter can blur, so those compare only a few (journal/decisions/placing-by-bytes.md).
-const candidates, candidatesIfLarge = 32, 3
+// candidates is how many of a zone's machines, all as well spread as can be, are compared by load. Large copies go by exact
+// bytes, which nothing blurs. They compare fewer, or all would pick the same machine (journal/decisions/placing-by-bytes.md).
+const candidates, candidatesIfLarge = 32, 8
 
 // bring takes a member's volume one step toward being placed on a live machine. It is attached where
 // the member will next run, so that one move serves both the testimony and the start.
@@ -25,6 +26,9 @@ func (p *planner) bring(m fleet.Member, class admission.Class) {
 	verb, to := scheduling.Verb(""), s.Where.Machine
 	switch {
 	case s.Moving != nil || s.placed():
+	case p.uncreated(m) && p.settlesSeat(m):
+		verb = scheduling.Create
+		to = p.settledSeat(m)
 	case m.Fresh && s.Where.Version == 0:
 		verb = scheduling.Create
 		to = p.destination(m)
@@ -125,6 +129,7 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 	var bestCost cost
 	// Two members on one machine are better than a cluster that stays down. One moves on later.
 	mayShare := !m.Fresh && p.Cluster.Phase != fleet.Opening && p.quorum() == nil || p.next.HasRetired(m.Volume) // which is only read
+	due := p.deadlineFor(m)
 	wantsZone := m.Want != "" && p.zones().has(m.Want)
 	for name, zone := range p.zones() {
 		if !zone.room || only != "" && only != name {
@@ -132,7 +137,7 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 		}
 		ideal := 0
 		for id := range zone.walk(m.Volume, true) {
-			machine := p.Machines[id]
+			machine := p.machineFor(m, id)
 			// A zone's machines fall silent one by one, and a volume that is tied to it must not be detached for the last.
 			if !machine.takes(asks) || only != "" && machine.Suspect {
 				continue
@@ -145,6 +150,10 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 			// A worse spread is better than a member that can't keep up, and rebalancing mends it later.
 			setbacks, unwanted := p.setbacksAt(site, false), m.Want != "" && !site.In(m.Want)
 			if machine.Failing || !machine.Room.HasMemory(asks.Need) {
+				setbacks++
+			}
+			c.late = due.lateness(machine, asks)
+			if !machine.Room.Fits(asks.Need, room.Regrowth) { // the copy would take some of the reserve
 				setbacks++
 			}
 			c.against = 2 * setbacks

@@ -103,7 +103,7 @@ func (p *planner) takeSeat() (seat fleet.MachineID) {
 
 // destination is a member's seat if that can still take it, and otherwise the best machine now.
 func (p *planner) destination(m fleet.Member) fleet.MachineID {
-	seat, zone := p.Machines[m.Seat], p.Volumes[m.Volume].Where.Zone
+	seat, zone := p.machineFor(m, m.Seat), p.Volumes[m.Volume].Where.Zone
 	// Whoever picked the seat may have heard of a new machine first. Without it the layout would be lost.
 	unheardOf := m.Seat != "" && seat.ID == ""
 	over := p.wait(p.watchOf(unmounted, m.Volume, unheardOf, absentGrace))

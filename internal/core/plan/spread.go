@@ -46,7 +46,9 @@ type cost struct {
 	unwell int
 	// against is what speaks against the machine more than a worse spread does, and doubt what speaks less.
 	against, doubt int
-	load           int
+	// late is by how many bytes a large copy would end after the others.
+	late int64
+	load int
 }
 
 func (s spread) cost(at fleet.Site, load int) cost {
@@ -56,7 +58,8 @@ func (s spread) cost(at fleet.Site, load int) cost {
 func (a cost) compare(b cost) int {
 	return cmp.Or(
 		cmp.Compare(a.sharing, b.sharing), cmp.Compare(a.unwell, b.unwell), cmp.Compare(a.against, b.against),
-		cmp.Compare(a.inZone, b.inZone), cmp.Compare(a.inRack, b.inRack), cmp.Compare(a.doubt, b.doubt), cmp.Compare(a.load, b.load),
+		cmp.Compare(a.inZone, b.inZone), cmp.Compare(a.inRack, b.inRack), cmp.Compare(a.doubt, b.doubt),
+		cmp.Compare(a.late, b.late), cmp.Compare(a.load, b.load),
 	)
 }
 

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
 )
@@ -55,10 +56,8 @@ func resourceOf(s *plan.Step, c *fleet.Cluster) Resource {
 		return restoring
 	case s.NoteMirrors != nil && s.Class != admission.Down:
 		return Resource{Name: "mirror", Limit: attachesAtOnce}
-	case s.Fill != nil && s.Fill.Urgent:
-		return Resource{Name: "urgent fill", Machine: s.Machine, Limit: copiesPerMachine}
 	case s.Fill != nil:
-		return Resource{Name: "fill", Machine: s.Machine, Limit: copiesPerMachine}
+		return Resource{Name: kindOfFill(s.Fill), Machine: s.Machine, Limit: copiesPerMachine}
 	case s.Feed != nil:
 		return Resource{Name: "feed", Limit: feedsAtOnce}
 	case s.Compare != nil, s.CompareOld != nil:
@@ -68,6 +67,18 @@ func resourceOf(s *plan.Step, c *fleet.Cluster) Resource {
 		return Resource{Name: "copy", Machine: m.Machine, Limit: copiesPerMachine}
 	}
 	return noResource
+}
+
+// kindOfFill keeps apart the copies that don't wait for each other at their machine.
+func kindOfFill(f *message.FillRequest) string {
+	kind := "fill"
+	if f.Small {
+		kind = "small " + kind
+	}
+	if f.Urgent {
+		kind = "urgent " + kind
+	}
+	return kind
 }
 
 // copyTarget returns the member that a step sets off a full copy to, or nil.

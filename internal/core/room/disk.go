@@ -11,7 +11,10 @@ type Purpose uint8
 const (
 	// Choice is a new cluster, a move or a tenant's growth, which can do without.
 	Choice Purpose = iota
-	// Recovery is a copy for a cluster that is short of one. The reserve is kept for those.
+	// Regrowth is a further copy for a cluster that is short of a voter. It leaves the disk's reserve alone too,
+	// but an estimate of memory does not hold it up.
+	Regrowth
+	// Recovery is a copy for a cluster that is down, or has only one. The reserve is kept for those.
 	Recovery
 )
 

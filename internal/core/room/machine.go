@@ -22,8 +22,11 @@ func ForMember(databaseBytes int64) Need {
 	return Need{Disk: emptyDisk + databaseBytes + min(databaseBytes, keptLog), Memory: emptyMemory + databaseBytes/indexPart}
 }
 
-// Large reports whether a member with this need adds to a machine's Load while it is coming.
-func (n Need) Large() bool { return n.Disk >= loadBytes }
+// LargeDatabase is the size from which a copy keeps a disk busy for seconds.
+const LargeDatabase = 256 << 20
+
+// Large reports whether this is the need of a member with a large database.
+func (n Need) Large() bool { return n.Disk >= ForMember(LargeDatabase).Disk }
 
 // Plus returns the sum with so many of another.
 func (n Need) Plus(count int, each Need) Need {
@@ -54,7 +57,7 @@ func (m Machine) filled() Machine {
 // Fits reports whether one more member may be put on it. Its memory is only an estimate, so that keeps no
 // cluster from recovering: see HasMemory.
 func (m Machine) Fits(n Need, p Purpose) bool {
-	return m.filled().Disk.Takes(n.Disk, p) && (p == Recovery || m.HasMemory(n))
+	return m.filled().Disk.Takes(n.Disk, p) && (p != Choice || m.HasMemory(n))
 }
 
 // HasMemory reports whether the member would leave the others enough.

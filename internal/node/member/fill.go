@@ -89,7 +89,7 @@ func (m *member) fill(ctx context.Context, req message.FillRequest) (none rpc.No
 
 // askSources holds this machine's turn only while it asks, so that a busy source holds up no other copy.
 func (m *member) askSources(ctx context.Context, req message.FillRequest) error {
-	turn, taken := m.tryTurn(turns.In, req.Urgent)
+	turn, taken := m.tryTurn(turns.In.For(req.Small), req.Urgent)
 	if !taken {
 		return fleet.Refuse(fleet.Busy, "its machine is receiving another copy")
 	}
@@ -124,7 +124,7 @@ func (m *member) orderCopy(ctx context.Context, req message.FillRequest) (passed
 		if len(sources[i].URLs) == 0 {
 			continue
 		}
-		busyWith, err := sendCopy.Call(ctx, m.others.Client, peering.Address(sources[i]), copyRequest{peering.RefOf(self, sources[i].ID), self.Member, m.Address.Peer, req.Urgent, req.AnyOrder})
+		busyWith, err := sendCopy.Call(ctx, m.others.Client, peering.Address(sources[i]), copyRequest{peering.RefOf(self, sources[i].ID), self.Member, m.Address.Peer, req.Urgent, req.Small, req.AnyOrder})
 		switch {
 		case busyWith != nil:
 			failure = errSourcesBusy

@@ -62,6 +62,23 @@ func TestJoinersAreFilledByFollowersBeforeTheyAreAdded(t *testing.T) {
 	require.Empty(t, c.get(joiners[0].client(), "leased"))
 }
 
+func TestASmallCopyWaitsForNoLargeOne(t *testing.T) {
+	t.Parallel()
+	c, state := newCluster(t), t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(state, "promises"), 0o700))
+	source, joiner := c.create(fleet.AsSource), c.create(fleet.AsEmpty)
+	source.Promises, joiner.Promises = filepath.Join(state, "promises", "source"), filepath.Join(state, "promises", "joiner")
+	serve(time.Hour, source.run())
+	for _, way := range []turns.Way{turns.In, turns.Out} {
+		large, taken := turns.Try(state, way, true)
+		require.True(t, taken)
+		defer large.End()
+	}
+	req := message.FillRequest{Identity: joiner.run().Identity, Small: true, Sources: []fleet.Peer{{ID: source.Identity.Member, URLs: []string{source.Address.PeerURL()}}}}
+	require.NoError(t, errOf(api.Fill.Call(c.context(), c.operator, joiner.Address.Control, req)))
+	require.Positive(t, joiner.state().Applied)
+}
+
 func TestOnlyAnUrgentCopyPassesOneThatItsSourceIsSending(t *testing.T) {
 	t.Parallel()
 	c, state := newCluster(t), t.TempDir()

@@ -44,7 +44,8 @@ type copyRequest struct {
 	To      fleet.MemberID `json:"to"`
 	Address string         `json:"address"`
 	Urgent  bool           `json:"urgent,omitempty"`
-	// AnyOrder is as in message.FillRequest.
+	// Small and AnyOrder are as in message.FillRequest.
+	Small    bool `json:"small,omitzero"`
 	AnyOrder bool `json:"anyOrder,omitzero"`
 }
 
@@ -70,7 +71,7 @@ func (m *member) sendCopy(ctx context.Context, req copyRequest) (busyWith *fleet
 	} else if !m.node.Voter() || !m.node.compared.Load() || m.node.Barred() {
 		return nil, fleet.Refuse(fleet.Mismatch, "member %s is no voter whose copy is known to be like the others", m.node.id())
 	}
-	turn, taken := m.tryTurn(turns.Out, req.Urgent)
+	turn, taken := m.tryTurn(turns.Out.For(req.Small), req.Urgent)
 	if to := m.filling.sendsTo.Load(); !taken && to != nil && to.ID != req.To {
 		return to, nil
 	} else if !taken {

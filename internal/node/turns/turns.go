@@ -1,6 +1,7 @@
 // Package turns lets the members on one machine take turns at copying databases. Two copies through one disk
 // or link both finish late, so a machine receives one at a time and sends one at a time. An urgent copy waits
-// only for another, and a routine one rests meanwhile.
+// only for another, and a routine one rests meanwhile. Small copies take turns among themselves, beside the large ones:
+// they delay a large copy by a second or two, where it would delay them by a minute.
 //
 // A turn is a lock on an empty file, so it holds across every operator, and ends with its process.
 package turns
@@ -24,6 +25,14 @@ const (
 	// Within is the copy that a defragmentation makes.
 	Within Way = "defragment"
 )
+
+// For returns the turns of the small copies that go this way, or those of the large ones.
+func (w Way) For(small bool) Way {
+	if small {
+		return w + "-small"
+	}
+	return w
+}
 
 // urgently ends the name of an urgent turn's file.
 const urgently = ".urgent"
@@ -63,7 +72,9 @@ func (t Turn) GivesWay() bool { return t.rival != "" && isTaken(t.rival) }
 
 // AnyTaken reports whether the machine is sending or receiving a copy.
 func AnyTaken(dir string) bool {
-	return slices.ContainsFunc([]Way{In, Out, In + urgently, Out + urgently}, func(name Way) bool { return isTaken(filepath.Join(dir, string(name))) })
+	return slices.ContainsFunc([]Way{In, Out, In.For(true), Out.For(true)}, func(way Way) bool {
+		return isTaken(filepath.Join(dir, string(way))) || isTaken(filepath.Join(dir, string(way+urgently)))
+	})
 }
 
 func isTaken(path string) bool {

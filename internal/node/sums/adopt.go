@@ -66,13 +66,13 @@ func writeRequired(path string) error {
 
 // Open proves a database that is not in use, or adopts it, and returns its table.
 func Open(path string) (*Table, error) {
-	p, err := prove(path, demandOf(path))
+	p, err := prove(path, demandOf(path), "")
 	return p.table, err
 }
 
 // Resum takes a database's rows for right, whatever its digest says. Its tree must be well formed.
 func Resum(path string) error {
-	_, err := prove(path, ignored)
+	_, err := prove(path, ignored, "")
 	return err
 }
 
@@ -82,8 +82,9 @@ type proof struct {
 	table *Table
 }
 
-func prove(path string, want demand) (p proof, _ error) {
-	file, finish, err := open(path, want)
+// prove makes an index too, unless indexDir is empty.
+func prove(path string, want demand, indexDir string) (p proof, _ error) {
+	file, finish, err := open(path, want, indexDir)
 	if err == nil {
 		p.file = file
 		p.table, err = finish()
@@ -93,7 +94,7 @@ func prove(path string, want demand) (p proof, _ error) {
 
 // open does the part of Open that must come before etcd opens the file. finish does the rest, and
 // reads only the key bucket, which etcd does not change while it boots.
-func open(path string, want demand) (file os.FileInfo, finish func() (*Table, error), _ error) {
+func open(path string, want demand, indexDir string) (file os.FileInfo, finish func() (*Table, error), _ error) {
 	f, err := boltfile.Open(path)
 	if err != nil {
 		return nil, nil, err
@@ -108,7 +109,7 @@ func open(path string, want demand) (file os.FileInfo, finish func() (*Table, er
 	}
 	finish = func() (*Table, error) {
 		defer f.Close()
-		return s.finish()
+		return s.finishIndexed(indexDir)
 	}
 	if s.stored != nil {
 		return file, finish, nil

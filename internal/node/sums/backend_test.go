@@ -106,7 +106,7 @@ func TestASnapshotIsCompleteOnlyIfWhatWasSentIsSound(t *testing.T) {
 	require.Equal(t, snapshot.Size(), n)
 	saved := filepath.Join(t.TempDir(), "saved")
 	require.NoError(t, os.WriteFile(saved, out.Bytes(), 0o600))
-	_, err = prove(saved, required)
+	_, err = prove(saved, required, "")
 	require.NoError(t, err)
 
 	var damage atomic.Value

@@ -96,5 +96,5 @@ func (g *Guard) proofOf(path string) (proof, error) {
 	if now, err := os.Stat(path); err == nil && p != nil && os.SameFile(now, p.file) && now.ModTime().Equal(p.file.ModTime()) {
 		return *p, nil
 	}
-	return prove(path, demandOf(path))
+	return prove(path, demandOf(path), "")
 }

@@ -2,6 +2,7 @@ package sums
 
 import (
 	"bytes"
+	"context"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -48,27 +49,31 @@ func (t *batchTx) sweep() {
 	if doomed := t.doomed; len(doomed) > 0 {
 		t.doomed = nil
 		t.Unlock()
-		t.writer.b.DeleteRows(doomed)
+		t.writer.b.DeleteRows(context.Background(), doomed, func(int, time.Duration) {})
 		t.LockOutsideApply()
 	}
 }
 
 // DeleteRows deletes committed rows of the key bucket, in several commits. Their keys must be in order, and may lack the
 // mark of a deletion. A row that has gone already is passed over. The caller must not hold the batch's lock.
-func (b *Backend) DeleteRows(keys [][]byte) {
+// It tells stepped of each commit, and how long that held up writes. It stops between two if ctx ends.
+func (b *Backend) DeleteRows(ctx context.Context, keys [][]byte, stepped func(rows int, held time.Duration)) {
 	defer threads.Toil(1)()
-	for len(keys) > 0 {
-		for b.wouldOverdraw() {
+	for len(keys) > 0 && ctx.Err() == nil {
+		if b.wouldOverdraw() {
 			time.Sleep(crampedRest)
+			continue
 		}
 		began := time.Now()
 		var step [][]byte
 		step, keys = b.readStep(keys)
 		b.batch.LockOutsideApply()
+		locked := time.Now()
 		for _, key := range step {
 			b.batch.writer.UnsafeDelete(schema.Key, key)
 		}
 		b.batch.Unlock() // which commits
+		stepped(len(step), time.Since(locked))
 		// A server's clients get half of the time, and so a disk that is capped never reaches its cap for this.
 		if b.inUse != nil && len(keys) > 0 {
 			time.Sleep(time.Since(began))

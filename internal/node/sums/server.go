@@ -51,7 +51,7 @@ func (g *Guard) NewServer(c config.ServerConfig) (_ *etcdserver.EtcdServer, err 
 	if want != required {
 		adoptReceived(c.SnapDir())
 	}
-	file, finish, err := open(g.path, want)
+	file, finish, err := open(g.path, want, "")
 	g.must(err)
 	proved := make(chan *proof)
 	go func() {
@@ -102,7 +102,7 @@ func adoptReceived(dir string) {
 // a boot finishes an interrupted install, and a later snapshot can arrive before an earlier is installed.
 func (g *Guard) wrap(raw backend.Backend, p *proof) *Backend {
 	if now, err := os.Stat(g.path); err != nil || p == nil || !os.SameFile(now, p.file) {
-		again, err := prove(g.path, required)
+		again, err := prove(g.path, required, "")
 		g.must(err)
 		p = &again
 	}

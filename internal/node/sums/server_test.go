@@ -52,7 +52,7 @@ func TestASnapshotIsCheckedBeforeRaftHearsOfIt(t *testing.T) {
 			require.NoFileExists(t, received, name)
 		} else {
 			require.NoError(t, err, name)
-			_, err = prove(received, required)
+			_, err = prove(received, required, "")
 			require.NoError(t, err, name)
 		}
 	}

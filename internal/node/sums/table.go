@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/keystore/index"
 )
 
 var keyName, metaName, leaseName = schema.Key.String(), schema.Meta.String(), schema.Lease.String()
@@ -19,6 +20,9 @@ var keyName, metaName, leaseName = schema.Key.String(), schema.Meta.String(), sc
 // Table has the checksum of each row that a database should hold. It does no I/O.
 type Table struct {
 	survivors survivors
+	// index is set until it is taken, if the table was made with one. resumed is set if the table was made from it.
+	index   atomic.Pointer[index.Index]
+	resumed bool
 
 	mu     sync.RWMutex
 	digest digest

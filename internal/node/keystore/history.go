@@ -1,0 +1,82 @@
+package keystore
+
+import (
+	"bytes"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/rows"
+	"requorum/internal/node/keystore/index"
+	"requorum/internal/node/keystore/watch"
+)
+
+const (
+	// The database is asked for up to pageRows at once. It is asked for fewer if the largest row would take those past pageBytes.
+	pageRows, pageBytes = 256, 16 << 20
+	// A window of the history ends with the revision in which it reaches windowBytes.
+	windowBytes = 1 << 20
+)
+
+// eachRow visits the rows from one revision through another, in order, until visit returns false. The index tells where each
+// page ends: given a limit, etcd's backend would return the rows that it has yet to commit, and skip earlier ones.
+func (t *txn) eachRow(from, through fleet.Revision, visit func(e *index.Entry, name, value []byte) bool) {
+	first, last, more := index.Name(rows.Place{Revision: max(from, 0)}, false), []byte(nil), true
+	page := func(before rows.Place) {
+		end := index.Name(before, false)
+		names, values := t.rows.UnsafeRange(schema.Key, first, end, 0)
+		for i := 0; i < len(names) && more; i++ {
+			if bytes.Compare(names[i], last) > 0 { // from a commit until the next write, the rows of that commit come twice
+				e := index.Parse(names[i], values[i])
+				last, more = names[i], visit(&e, names[i], values[i])
+			}
+		}
+		first = end
+	}
+	passed, perPage := int64(0), min(pageRows, 1+pageBytes/(t.db.LargestRow()+1))
+	t.must(t.view.Places(rows.Place{Revision: from}, func(at rows.Place) bool {
+		if at.Revision > through {
+			return false
+		}
+		if passed++; passed%perPage == 0 {
+			page(at)
+		}
+		return more
+	}))
+	if more {
+		page(rows.Place{Revision: through + 1})
+	}
+}
+
+// history is the watches' watch.History.
+func (s *Store) history(from, through fleet.Revision, wanted func(key []byte) bool) watch.Window {
+	t := s.read(mvcc.ConcurrentReadTxMode)
+	defer t.End()
+	window := watch.Window{Through: through, Compacted: t.compacted}
+	if from < t.compacted {
+		return window
+	}
+	var read int
+	var reading fleet.Revision
+	t.eachRow(from, through, func(e *index.Entry, _, value []byte) bool {
+		if read >= windowBytes && e.Revision > reading {
+			window.Through = reading
+			return false
+		}
+		reading, read = e.Revision, read+len(value)
+		if len(e.Key) > 0 && wanted(e.Key) { // a row with no key only moves the revision
+			kv := new(mvccpb.KeyValue)
+			if err := proto.Unmarshal(value, kv); err != nil {
+				t.must(fmt.Errorf("the row at revision %d is malformed: %w", e.Revision, err))
+			}
+			kv.ModRevision = int64(e.Revision)
+			window.Changes = append(window.Changes, kv)
+		}
+		return true
+	})
+	return window
+}

@@ -21,6 +21,28 @@ func KeepReading(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// IsLongerThan reports whether a request's body has over so many bytes. If the request does not say, it reads that many, and puts them back.
+func IsLongerThan(w http.ResponseWriter, r *http.Request, length int64, timeout time.Duration) bool {
+	if r.ContentLength >= 0 {
+		return r.ContentLength > length
+	}
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(timeout)) // both protocols support it
+	start, err := io.ReadAll(io.LimitReader(r.Body, length+1))
+	rest := io.Reader(r.Body)
+	if err != nil {
+		rest = failing{err}
+	} else {
+		_ = control.SetReadDeadline(time.Time{}) // as above
+	}
+	r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), rest))
+	return int64(len(start)) > length
+}
+
+type failing struct{ err error }
+
+func (f failing) Read([]byte) (int, error) { return 0, f.err }
+
 // ReadWhole bounds a request's time and memory. It has answered one for which it reports false.
 func ReadWhole(w http.ResponseWriter, r *http.Request, limit int64, timeout time.Duration) bool {
 	control := http.NewResponseController(w)
@@ -32,7 +54,7 @@ func ReadWhole(w http.ResponseWriter, r *http.Request, limit int64, timeout time
 		http.Error(w, "requorum: the request's body did not arrive: "+err.Error(), http.StatusRequestTimeout)
 	} else {
 		_ = control.SetReadDeadline(time.Time{}) // or it would end a call that waits
-		r.Body = io.NopCloser(bytes.NewReader(body))
+		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	}
 	return err == nil
 }

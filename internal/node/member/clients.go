@@ -14,7 +14,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
@@ -26,17 +25,20 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
+	"requorum/internal/core/intake"
 	"requorum/internal/node/jsonapi"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/liveintake"
 	"requorum/internal/node/member/logins"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 )
 
 const (
-	// With fixed windows gRPC sends no ping after each request to size them.
-	streamWindow, connectionWindow = 1 << 20, 16 << 20
+	// With fixed windows gRPC sends no ping after each request to size them. It widens a stream's when it begins to read a larger request.
+	streamWindow, connectionWindow = intake.Window, 16 << 20
 	// callWorkers keep their stacks from call to call. Further calls get goroutines of their own.
 	callWorkers = 4
 )
@@ -86,7 +88,7 @@ func (m *member) openClientPort(ctx context.Context, l net.Listener) (*clientSer
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // fails only for an unknown resource
 	s := &clientServers{}
 	s.leaving, s.leave = context.WithCancel(ctx)
-	s.listener = &clientListener{Listener: transport.LimitListener(l, max(1, int(min(files.Cur, math.MaxInt32))-reservedFiles)), leaving: s.leaving}
+	s.listener = &clientListener{Listener: m.intake.Listen(l, max(1, int(min(files.Cur, math.MaxInt32))-reservedFiles)), leaving: s.leaving}
 	s.closed, s.markClosed = context.WithCancel(ctx)
 	web, inside := jsonapi.NewHandoff(l.Addr()), jsonapi.NewHandoff(l.Addr())
 	config := m.admit(pki.Tenant)
@@ -94,7 +96,7 @@ func (m *member) openClientPort(ctx context.Context, l net.Listener) (*clientSer
 	config.NextProtos = []string{"h2", "http/1.1"}
 	s.direct = m.newGRPCServer(s.listener, clientPort{credentials.NewTLS(config), config, web, &m.ending})
 	s.inner = m.newGRPCServer(s.listener, insidePort{insecure.NewCredentials()})
-	s.web = &http.Server{ReadHeaderTimeout: headerTimeout, ConnState: noteIdle, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: int(min(m.node.Cfg.MaxConcurrentStreams, math.MaxInt32))}}
+	s.web = &http.Server{ReadHeaderTimeout: headerTimeout, ConnState: noteIdle, HTTP2: liveintake.HTTP2(int(min(m.node.Cfg.MaxConcurrentStreams, math.MaxInt32)))}
 	failed := make(chan error, 3)
 	go func() { failed <- s.direct.Serve(s.listener) }()
 	go func() { failed <- s.inner.Serve(inside) }()
@@ -106,6 +108,7 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 	stream := func(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		ctx, end := context.WithCancel(s.Context())
 		defer end()
+		s = m.intake.Stream(ctx, s, info.FullMethod, clients.callerOf(ctx))
 		handler = m.streamEvenAsLearner(info, handler)
 		from, _ := peer.FromContext(ctx)
 		leaving := clients.leavingFor(ctx)
@@ -142,8 +145,11 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 		}
 		return err
 	}
+	arrive := func(ctx context.Context, info *tap.Info) (context.Context, error) {
+		return m.intake.Arrive(ctx, info.FullMethodName, clients.callerOf(ctx))
+	}
 	// An interceptor given this way runs before etcd's own.
-	server := v3rpc.Server(m.node.EtcdServer, nil, m.logins.PasswordCalls, grpc.Creds(creds), grpc.ConnectionTimeout(headerTimeout),
+	server := v3rpc.Server(m.node.EtcdServer, nil, m.logins.PasswordCalls, grpc.Creds(creds), grpc.ConnectionTimeout(headerTimeout), grpc.InTapHandle(arrive),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connectionWindow), grpc.NumStreamWorkers(callWorkers),
 		grpc.UnaryInterceptor(m.callPath(clients)), grpc.ForceServerCodecV2(replyCodec{}), grpc.StreamInterceptor(m.node.copy.Stream(m.relayStream(clients), stream)),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
@@ -157,6 +163,22 @@ var errLeaving = status.Error(codes.Unavailable, "requorum: this member or its g
 func (l *clientListener) leavingFor(ctx context.Context) context.Context {
 	from, _ := peer.FromContext(ctx)
 	return l.leavingOf(cmp.Or(jsonapi.RelayedFrom(ctx), from.Addr.String()))
+}
+
+// callerOf tells the intake whose call has a context.
+func (l *clientListener) callerOf(ctx context.Context) liveintake.Caller {
+	if from, _ := peer.FromContext(ctx); from.Addr.Network() == "tcp" {
+		return liveintake.Caller{Conn: l.intakeOf(from.Addr.String())}
+	}
+	return liveintake.Caller{Conn: l.intakeOf(jsonapi.RelayedFrom(ctx)), JSON: true}
+}
+
+// intakeOf returns nil for a connection that has been closed.
+func (l *clientListener) intakeOf(address string) *liveintake.Conn {
+	if c := l.from(address); c != nil {
+		return c.intake
+	}
+	return nil
 }
 
 // clientPort shares one port between gRPC and HTTP. etcd does that by running gRPC inside net/http, which is
@@ -174,7 +196,7 @@ func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 		onlyGRPC = slices.Contains(hello.SupportedProtos, "h2") && !slices.Contains(hello.SupportedProtos, "http/1.1")
 		return p.config, nil
 	}})
-	if err := conn.Handshake(); err != nil {
+	if err := raw.(*clientConn).intake.Handshake(headerTimeout, conn.Handshake); err != nil {
 		if len(conn.ConnectionState().PeerCertificates) > 0 {
 			slog.Warn("refused a client", "address", raw.RemoteAddr(), "error", err)
 		}

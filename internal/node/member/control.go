@@ -93,7 +93,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	m.pulse.describe(&s)
 	m.node.port.pauses.describe(&s)
 	s.Toiling, s.Uncompared = m.pulse.toils(m.node), !m.node.compared.Load()
-	s.Rejoined, s.Calls = m.node.rejoined.Load(), int(m.calls.Load())
+	s.Rejoined, s.Calls = m.node.rejoined.Load(), int(m.calls.Load())+m.intake.Waiting()
 	m.latency.Store(int64(s.Latency))
 	if s.Floor.Commit.Term.Generation() != id.Generation() {
 		s.Floor = fleet.Floor{}

@@ -23,6 +23,7 @@ import (
 
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/liveintake"
 	"requorum/internal/node/member/logins"
 	"requorum/internal/node/pace"
 )
@@ -126,6 +127,7 @@ func (q queues) take(ctx context.Context, name []byte, id int64, value []byte) (
 		return nil, err
 	}
 	stepSucceeded(ctx)
+	liveintake.StepAside(ctx)
 	p.created, p.put, p.header = joined.Responses[1].GetResponseRange().Kvs[0].CreateRevision, joined.Header.Revision, joined.Header
 	if joined.Responses[2].GetResponseRange().Kvs[0].CreateRevision != p.created {
 		err = q.await(ctx, p)

@@ -12,11 +12,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/liveintake"
 	"requorum/internal/node/member/leases"
 	"requorum/internal/node/member/logins"
 	"requorum/internal/node/member/peering"
@@ -51,6 +53,7 @@ type member struct {
 	leases *leases.Leases
 	logins *logins.Logins
 	gate   *livegate.Gate
+	intake *liveintake.Port
 	disk   disk
 	pulse  pulse
 	// changing is held to change the manifest, and what follows from it. Nothing waits under it but for the volume.
@@ -207,6 +210,10 @@ func (m *member) boot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if m.intake, err = liveintake.New(int64(config.MaxRequestBytesWithOverhead())); err != nil {
+		return err
+	}
+	prometheus.MustRegister(m.intake)
 	hurry(databaseBytes)
 	if err := etcddir.DropLeftovers(m.dataDir()); err != nil {
 		return err

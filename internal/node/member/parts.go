@@ -18,6 +18,7 @@ import (
 	"requorum/internal/node/oldetcd"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
@@ -27,6 +28,7 @@ func (m *member) interposeParts() {
 	m.logins = logins.New(n.EtcdServer, m.gate, m.others, m.Volume)
 	m.leases = leases.Interpose(leases.Config{
 		Etcd: n.EtcdServer, Member: forParts{m}, Copy: &n.copy, Gate: m.gate, Others: m.others, Logins: m.logins, Bound: &n.bound,
+		ToLeader: rpc.NewClient(m.creds, pki.Member).Transport,
 	})
 	n.copy.Etcd, n.copy.Sums, n.copy.Leases, n.copy.Logins = n.EtcdServer, n.sums, m.leases, m.logins
 	n.copy.Learn(n.Backend())

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"requorum/internal/node/liveintake"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -54,7 +55,7 @@ func (l *clientListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &clientConn{Conn: raw, of: l, accepted: time.Now()}
+	c := &clientConn{Conn: raw, intake: raw.(*liveintake.Conn), of: l, accepted: time.Now()}
 	c.leaving, c.leave = context.WithCancel(l.leaving)
 	l.conns.Store(raw.RemoteAddr().String(), c)
 	return c, nil
@@ -77,6 +78,8 @@ func (l *clientListener) leavingOf(address string) context.Context {
 // clientConn is a connection below its TLS. After the handshake it has frames or, if net/http serves it, idleSince.
 type clientConn struct {
 	net.Conn
+	// intake is the same connection.
+	intake      *liveintake.Conn
 	of          *clientListener
 	leaving     context.Context
 	leave       context.CancelFunc

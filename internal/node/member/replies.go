@@ -17,6 +17,7 @@ import (
 	"requorum/internal/node/jsonapi"
 	"requorum/internal/node/limits"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/liveintake"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/threads"
 )
@@ -95,6 +96,9 @@ func (r *replies) budgetFor(most int64) *limits.Budget {
 // take returns nil for a reply that is not counted.
 func (r *replies) take(ctx context.Context, most int64) (*limits.Share, error) {
 	if budget := r.budgetFor(most); budget != nil {
+		if budget.Spent() {
+			liveintake.StepAside(ctx)
+		}
 		return budget.Take(ctx, most)
 	}
 	return nil, nil

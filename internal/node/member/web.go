@@ -8,7 +8,9 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 
+	"requorum/internal/core/intake"
 	"requorum/internal/node/jsonapi"
+	"requorum/internal/node/liveintake"
 	"requorum/internal/node/member/logins"
 )
 
@@ -40,19 +42,42 @@ func (m *member) serveWeb(s *clientServers, l net.Listener, inside *jsonapi.Hand
 			if rest, old := strings.CutPrefix(r.URL.Path, "/v3beta/"); old { // etcd still answers to it
 				r.URL.Path = "/v3/" + rest
 			}
-			if jsonapi.Streamed(r) && (r.ContentLength < 0 || r.ContentLength > shortBody) {
-				jsonapi.KeepReading(w, r)
-			} else if !jsonapi.ReadWhole(w, r, maxBody, bodyTimeout) {
-				return
-			}
-			mux.ServeHTTP(w, jsonapi.WithClient(r))
+			m.withBody(mux, w, jsonapi.WithClient(r), s.listener.intakeOf(r.RemoteAddr), maxBody)
 			return
 		}
 		call := *r
 		call.TLS = new(logins.OfCertificate(*r.TLS).State)
-		s.inner.ServeHTTP(w, &call)
+		m.intake.ServeGRPC(s.inner, w, &call, s.listener.intakeOf(r.RemoteAddr))
 	})
 	return s.web.Serve(l)
+}
+
+// withBody serves an HTTP request once its body has been read, unless that is a stream. A large one waits for its turn first.
+func (m *member) withBody(next http.Handler, w http.ResponseWriter, r *http.Request, from *liveintake.Conn, maxBody int64) {
+	if jsonapi.Streamed(r) && (r.ContentLength < 0 || r.ContentLength > shortBody) {
+		jsonapi.KeepReading(w, r)
+		next.ServeHTTP(w, r)
+		return
+	}
+	if jsonapi.IsLongerThan(w, r, intake.Window, bodyTimeout) {
+		most := maxBody
+		if r.ContentLength > 0 {
+			most = min(r.ContentLength, most)
+		}
+		body := m.intake.AwaitBody(w, r, from, most)
+		if body == nil {
+			return
+		}
+		defer body.End(r.Context())
+		whole := next
+		next = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body.Read(r.ContentLength)
+			whole.ServeHTTP(w, r)
+		})
+	}
+	if jsonapi.ReadWhole(w, r, maxBody, bodyTimeout) {
+		next.ServeHTTP(w, r)
+	}
 }
 
 // bodyTimeout is how long the body of a single call may take to arrive, or a part of a snapshot to leave. Tests shorten it.

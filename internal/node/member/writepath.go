@@ -14,7 +14,8 @@ import (
 
 // This file has the path of a client's call, and above all of a write. The functions below put its first steps together.
 //
-// On the way in, a write passes these steps in order:
+// A call first waits for its turn, with its request unread, and may be refused there (package liveintake).
+// On the way in, a write then passes these steps in order:
 //
 //  1. relay.Copy.Unary sends it to the old cluster instead, while this one is the copy of an adoption.
 //  2. boundReplies limits the memory that its reply may take (replies.go).

@@ -27,9 +27,9 @@ const forwardedBytes = 1 << 10
 const EarlyHeader = "Requorum-Early"
 
 // followLeader has etcd pass calls about leases on through toLeader.
-func followLeader(n *etcdserver.EtcdServer) {
+func followLeader(n *etcdserver.EtcdServer, shared http.RoundTripper) {
 	slot := etcdhooks.PeerCalls(n)
-	*slot = toLeader{*slot, n.LeaderChangedNotify, func(host string) bool {
+	*slot = toLeader{*slot, shared, n.LeaderChangedNotify, func(host string) bool {
 		leader := n.Cluster().Member(n.Leader())
 		return leader != nil && !slices.Contains(leader.PeerURLs, "https://"+host)
 	}}
@@ -39,6 +39,8 @@ func followLeader(n *etcdserver.EtcdServer) {
 // It would wait 7 s for a leader that is silent, while the next one lets the lease run out.
 type toLeader struct {
 	http.RoundTripper
+	// shared carries many lease calls on one connection. etcd's own transport dials again for each that is under way.
+	shared  http.RoundTripper
 	elected func() <-chan struct{}
 	deposed func(host string) bool
 }
@@ -61,7 +63,7 @@ func (t toLeader) RoundTrip(r *http.Request) (*http.Response, error) {
 	if ctx.Value(onlyExtend{}) != nil {
 		call.Header.Set(EarlyHeader, "true")
 	}
-	return t.RoundTripper.RoundTrip(call)
+	return t.shared.RoundTrip(call)
 }
 
 // forwardedRenewal takes effect at once. Its answer waits for the leader's backlog, however long that is:

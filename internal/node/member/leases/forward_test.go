@@ -25,7 +25,7 @@ func TestARenewalWaitsForASilentLeaderOnlyUntilAnotherLeads(t *testing.T) {
 	defer close(over)
 	ctx, cancel := context.WithTimeout(t.Context(), soon)
 	defer cancel()
-	transport := toLeader{http.DefaultTransport, elections.Receive, func(string) bool { return deposed.Load() }}
+	transport := toLeader{nil, http.DefaultTransport, elections.Receive, func(string) bool { return deposed.Load() }}
 	require.ErrorIs(t, errOf(leasehttp.RenewHTTP(ctx, 1, silent.URL+leasehttp.LeasePrefix, transport)), context.Canceled)
 	require.True(t, deposed.Load())
 }
@@ -38,7 +38,7 @@ func TestOnlyAnEarlyRenewalIsMarkedAsOne(t *testing.T) {
 	marked := make(chan bool, 1)
 	leader := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { marked <- r.Header.Get(EarlyHeader) != "" }))
 	defer leader.Close()
-	transport := toLeader{http.DefaultTransport, func() <-chan struct{} { return nil }, func(string) bool { return false }}
+	transport := toLeader{nil, http.DefaultTransport, func() <-chan struct{} { return nil }, func(string) bool { return false }}
 	for early, ctx := range map[bool]context.Context{false: t.Context(), true: context.WithValue(t.Context(), onlyExtend{}, true)} {
 		_, _ = leasehttp.RenewHTTP(ctx, 1, leader.URL+leasehttp.LeasePrefix, transport) // the reply is empty
 		require.Equal(t, early, <-marked)

@@ -58,6 +58,8 @@ type Config struct {
 	Logins *logins.Logins
 	// Bound is the member's own, since its agent may raise it before etcd has booted.
 	Bound *Bound
+	// ToLeader carries the calls that a follower passes on. It is theirs alone, so that none waits behind a copy of the database.
+	ToLeader http.RoundTripper
 }
 
 // Leases are those of one member's tenant.
@@ -85,7 +87,7 @@ func Interpose(c Config) *Leases {
 	}
 	c.Bound.learn(c.Etcd.Backend(), l.Lessor)
 	*slot, *l.clock.Checkpointer = l, l.checkpointBy(CheckpointEvery, l.settled, *l.clock.Checkpointer)
-	followLeader(c.Etcd)
+	followLeader(c.Etcd, c.ToLeader)
 	return &Leases{etcd: c.Etcd, member: c.Member, gate: c.Gate, others: c.Others, logins: c.Logins, lessor: l}
 }
 

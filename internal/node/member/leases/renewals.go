@@ -21,7 +21,7 @@ import (
 // A repeat costs nothing more only if it is in the same batch.
 const batchRenewals = 1 << 15
 
-// A follower needs a connection to its leader for each renewal that is under way. Every stream may have one,
+// Each renewal that is under way at a follower is a call to its leader. Every stream may have one,
 // and all share so many more, and so many for early renewals.
 var spareLanes, earlyLanes = make(chan struct{}, 64), make(chan struct{}, 16)
 

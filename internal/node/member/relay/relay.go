@@ -14,6 +14,7 @@ import (
 
 	"requorum/internal/node/fatal"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/liveintake"
 	"requorum/internal/node/member/logins"
 	"requorum/internal/node/oldetcd"
 	"requorum/internal/wire/api"
@@ -74,6 +75,7 @@ func (c *Copy) Unary(next grpc.UnaryServerInterceptor) grpc.UnaryServerIntercept
 			}
 		}
 		if relay := c.relayFor(ctx, !changes); relay != nil {
+			liveintake.StepAside(ctx) // the old cluster sets the pace, and a lock may wait there for good
 			if reply, err := relay.Unary(ctx, info.FullMethod, req, changes); !errors.Is(err, oldetcd.ErrOpened) {
 				return reply, err
 			}

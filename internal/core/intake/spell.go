@@ -1,0 +1,75 @@
+package intake
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A queue's pace is measured over periods of at least this length.
+	period = 250 * time.Millisecond
+	// The member is overloaded once fewMisses callers have given up in one period, if that is one for every answersPerMiss answers.
+	fewMisses, answersPerMiss = 4, 10
+	// LongestWait is the longest wait that a call is accepted for, whatever its time-out.
+	LongestWait = 30 * time.Second
+	// shortestGuess is the least time-out that is assumed of callers who state none.
+	shortestGuess = 500 * time.Millisecond
+)
+
+// A spell is a time in which some call always waits. All that it has learnt is forgotten when the queue is empty.
+type spell struct {
+	// since is when the current period began. answers and misses are counted from then.
+	since           time.Duration
+	answers, misses int
+	// gaps has the mean time between answers in each of the last periods, or zero where there has been no such period yet.
+	gaps       [3]time.Duration
+	overloaded bool
+	// left counts the callers that gave up with no stated time-out, and leftAfter sums their waits.
+	left      int
+	leftAfter time.Duration
+}
+
+func (s *spell) answer(now time.Duration) {
+	s.answers++
+	if took := now - s.since; took >= period {
+		s.overloaded = s.overloaded || s.failing()
+		s.gaps = [...]time.Duration{s.gaps[1], s.gaps[2], max(took/time.Duration(s.answers), 1)}
+		s.since, s.answers, s.misses = now, 0, 0
+	}
+}
+
+func (s *spell) miss(c *Call, now time.Duration) {
+	s.misses++
+	s.overloaded = s.overloaded || now-s.since >= period && s.failing()
+	if c.Unstated {
+		s.left++
+		s.leftAfter += now - c.arrived
+	}
+}
+
+func (s *spell) failing() bool { return s.misses >= max(fewMisses, s.answers/answersPerMiss) }
+
+// timeout is the one that a call is judged by, or zero. It has none unless the member is overloaded.
+func (s *spell) timeout(c *Call) time.Duration {
+	switch {
+	case !s.overloaded:
+		return 0
+	case c.Unstated && s.left >= fewMisses:
+		return max(s.leftAfter/time.Duration(s.left), shortestGuess)
+	}
+	return c.Timeout
+}
+
+// tooLong reports whether a call with so many ahead of it would wait for more than half of the time that it can spare. It
+// goes by the best of the last periods, so that a stall is not taken for the member's pace.
+func (s *spell) tooLong(ahead int, c *Call, typical time.Duration) bool {
+	wait, timeout := time.Duration(ahead)*slices.Min(s.gaps[:]), s.timeout(c)
+	return wait > LongestWait || timeout > 0 && wait > (timeout-typical)/2
+}
+
+// tooLate reports whether a call whose turn has come would probably be abandoned. Its caller is better off with a
+// refusal, which says that nothing was written.
+func (s *spell) tooLate(c *Call, typical, now time.Duration) bool {
+	timeout := s.timeout(c)
+	return timeout > 0 && now-c.arrived+min(2*typical, timeout/3) > timeout
+}

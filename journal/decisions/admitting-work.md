@@ -1,0 +1,46 @@
+# Admitting work at a member's own pace
+
+**Problem.** A member began every call and every handshake as soon as it arrived. Three measurements of release 0.1 showed what that costs.
+
+- Twelve clusters that could take about 5,800 puts a second acknowledged none when they were offered 16,000. The members spent all their time on writes whose callers had left.
+- When a zone died under 6,000 connected clients, their handshakes kept the survivors from hearing each other. That caused 30 needless recoveries, each of which cut every client off again.
+- A thousand puts of 1 MB at once took one member to 4.4 GB, and 797 of them failed.
+
+## When to refuse a call
+
+| option | verdict |
+| --- | --- |
+| A fixed number of calls at once | A member that shares a core with eleven others answers 400 a second, so 256 calls take 0.6 s. One that answers 20,000 a second over a link of 20 ms needs 400. No number suits both |
+| Refuse whatever has queued for over a fixed time, as CoDel does | It refuses an ordinary burst, and every call that an election has held up |
+| Refuse whatever would wait for over half of its time-out | It refuses 800 writers that each wait 0.8 s of their 1 s, all of whom are answered today |
+| Serve the newest first under load | The old calls are refused late and not at once, and closed loops starve |
+| **Refuse nothing until callers are seen to give up, and then refuse at once by the predicted wait** | Chosen. Work that fits never meets the rule. The price is that the first time-out's worth of an overload is not refused at once |
+
+The number of calls under way follows their time, with a target of 0.1 s. A fixed target would starve a member on a slow disk, where even one call takes longer. So the target is at least three times what calls take when at most eight are under way. A limit that has shrunk for no gain ends at eight, measures that time again, and grows back.
+
+Two things were wrong in the first version, and the model on fake time found both. A call whose caller left gave its place back, though its entry was still in Raft's queues. At 100 calls a second with a time-out of 0.5 s those queues then never drained, and nothing was answered. Such a call now keeps its place until a later one has been answered. Four calls may always begin, or the first writes after an election would wait for places that only dead calls hold. The least width was also 16, which let the target rise to 0.48 s on that member.
+
+## Where a call waits
+
+gRPC reads a request before it runs any interceptor, and it accepts a stream's whole window whether or not anyone reads.
+
+| option | verdict |
+| --- | --- |
+| An interceptor | The request is in memory by then |
+| gRPC's tap | It runs on the connection's only reader, so it can refuse but not wait. It is used for refusals, which then need no goroutine |
+| Stop reading the connection | That holds up the same client's renewals, and the rest of the requests that have begun |
+| Limit the streams of a connection | Watches count against that limit for as long as they last |
+| A stats handler | It can wait but not refuse, and it is called for every message |
+| **Wrap the handlers in etcd's service descriptions, with a window of 64 KiB** | Chosen. A larger request takes one more round trip to the client, as on a new connection to stock etcd |
+
+Nothing says how large a request is before it is read. So each reserves the largest size for the microseconds in which it is read. The first bound on requests under way was 64 MiB. On a disk that took 40 MB a second that was over a second of work, so the member called itself slow and the gateway cut its client off. It is now 16 MiB.
+
+## Handshakes
+
+A cap of 16 whole handshakes had ended the loop of recoveries in a prototype. But 16 silent connections would then shut every client out, and clients that are 50 ms away could join at only 320 a second. So a handshake holds a turn only while it computes.
+
+A plain semaphore around that does nothing on one core, since each goroutine runs until it blocks and none ever finds the turn taken. Passing the turn by a channel is no better, since Go looks at the network only when nothing is ready to run. So a handshake yields once it has its turn, and a turn is passed on through a pipe that Go polls together with the sockets.
+
+## Late renewals
+
+etcd's transport between members is HTTP/1, so each renewal that a follower passed on had a connection of its own. With 3,000 clients a leader had 2,881. The peers' port has always offered HTTP/2 as well, so those calls now share a connection, with a leader of release 0.1 too. A new call that carries a batch would save a little more CPU, and would need the fleet's version.

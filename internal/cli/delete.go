@@ -58,6 +58,8 @@ type deletion struct {
 	Encrypted bool `json:"encrypted,omitempty"`
 	// Unlisted is why Backups is not known.
 	Unlisted string `json:"unlisted,omitempty"`
+	// Spared are the volumes and mirrors that could not be read, and so are not destroyed.
+	Spared []fleet.Copy `json:"spared,omitempty"`
 	// Erase has the commands that remove what is left.
 	Erase []string `json:"erase"`
 	// Resume has the commands that end the pauses for which the deletion waits.
@@ -114,6 +116,10 @@ func deleteCommand(g *globals) *cobra.Command {
 			}
 			if err != nil {
 				return g.try(err, "explain %s", name)
+			}
+			if stopped {
+				now, _ := access.Read(ctx, client, api.GetRecord, name) // the deletion stands, whether or not they can be named
+				d.Spared = slices.DeleteFunc(record.Copies(), func(c fleet.Copy) bool { return !now.Partial.Leaves(c) })
 			}
 			g.findLeftovers(ctx, client, history, &d)
 			d.Resume = g.resumeCommands(ctx, client, name, record.Pause)
@@ -210,6 +216,9 @@ func (g *globals) showDeletion(w io.Writer, d deletion) {
 		fmt.Fprintf(w, "Took a last backup, at revision %d.\n", d.LastBackup.Revision)
 	} else {
 		fmt.Fprintf(w, "NO LAST BACKUP was taken: %s.\n", d.NoLastBackup)
+	}
+	if len(d.Spared) > 0 {
+		fmt.Fprintf(w, "These could not be read, and may have writes that the store lacks, so they are not destroyed: %v\n", d.Spared)
 	}
 	switch {
 	case d.inherited:

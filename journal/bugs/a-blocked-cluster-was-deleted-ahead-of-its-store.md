@@ -30,6 +30,8 @@
 
 **Then too lax.** A model tester of that change showed that a silent mirror is destroyed on its return, and may alone have the last writes. So a silent mirror refuses the deletion again, except on an unproved record. That can list mirrors which went long ago, and my first try failed the test of `--confirm-stopped` for them.
 
-**What remains.** The same tester brought the silent volumes back in the seconds before the record had gone. They were destroyed, with 20 writes that the store lacked. So are an unproved cluster's silent mirrors, whenever they return. Owing the last writes would keep the name for as long as they are away, which is what the flag is there to end, and a debt that lapses was not tried (`plan` `TestVolumesThatReturnDuringAConfirmedDeletionAreStoredFirst`, an expected failure).
+**Volumes that returned.** The same tester brought the silent volumes back in the seconds before the record had gone. They were destroyed, with 20 writes that the store lacked. So were an unproved cluster's silent mirrors, whenever they returned. The order had been judged on what could be read, but was recorded as an order to destroy everything.
+
+The record now lists the copies that the order covers, and the planner destroys no other. The ledger keeps a note of the limit once the record has gone, until `erase`. Two other ways lost. Owing the last writes would keep the name for as long as the volumes are away, which is what the flag is there to end. Comparing each returning log with the store's end would destroy a few more stale copies, but the outcome would depend on the second in which a machine came back, and a keeper's question would wait for the store. The cost is that a stale copy stays too, and that such a deletion ends only once the store has its last record (`plan` `TestADeletionLeavesTheCopiesThatItCouldNotReadThoughTheyReturn`, `operator` `TestAMirrorThatReturnsAfterAPartialDeletionStaysUntilTheBackupsAreErased`, `acceptance` `TestVolumesThatReturnDuringAConfirmedDeletionKeepTheirWrites`).
 
 **Tests.** `operator` `TestADeletionWaitsForTheLastWritesThoughThePlanNamesNoSurvivor`, which was the expected failure; `plan` `TestABlockedClusterMayHoldWritesInAnyCopyThatIsNotGoneOrEmpty`; `admin` `TestARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore` and `TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore`; `acceptance` `TestAnUnprovedClustersLastWritesAreArchived` and `TestABlockedClusterWithNoCopyLeftIsDeleted`.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -74,10 +75,13 @@ func (s *Server) erase(ctx context.Context, req api.EraseRequest) (int, error) {
 	} else if fleet.ReasonOf(err) != fleet.NotFound {
 		s.Store.ListChange(ctx, req.Cluster, fmt.Sprintf("began to erase the backups of UID %s, and did not finish", req.UID))
 	}
-	if !deleted && (err == nil || fleet.ReasonOf(err) == fleet.NotFound) {
-		return erased, s.Backups.NoteErased(ctx, cluster)
+	if err != nil && fleet.ReasonOf(err) != fleet.NotFound {
+		return erased, err
 	}
-	return erased, err
+	if !deleted {
+		err = s.Backups.NoteErased(ctx, cluster)
+	}
+	return erased, cmp.Or(s.Store.GiveUpStrays(ctx, req.Cluster, req.UID), err)
 }
 
 // checkEnded refuses to erase what a running cluster may need, in whichever fleet. It reports whether the store shows no undeleted cluster there.

@@ -31,7 +31,7 @@ func (s *Server) keepDeletion(ctx context.Context, name fleet.ClusterName, uid f
 }
 
 // checkLastWrites refuses a deletion that has no last backup, if it could destroy acknowledged writes that the store lacks.
-// It returns the record that it judged, or zero if there is none.
+// It returns the record that it judged, with any limits that the deletion must have, or zero if there is none.
 func (s *Server) checkLastWrites(ctx context.Context, req api.DeleteRequest) (none fleet.Cluster, _ error) {
 	r, err := s.Store.Get(ctx, req.Cluster)
 	switch {
@@ -45,9 +45,13 @@ func (s *Server) checkLastWrites(ctx context.Context, req api.DeleteRequest) (no
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
 	r.ConfirmedStopped = req.ConfirmedStopped
-	if err := s.ArchiveAll(ctx, r.Cluster); err != nil {
+	if r.Partial, err = s.ArchiveAll(ctx, r.Cluster); err != nil {
 		return none, fleet.Refuse(fleet.OutOfReach, "%s was not deleted, since the backup store may lack its last writes: %v. "+
 			"To go on without them, run `requorum delete %[1]s --destroy-data --no-backup`", req.Cluster, err)
+	}
+	if r.Partial != nil && s.Store.FleetVersion() < fleet.Version02 {
+		return none, fleet.Refuse(fleet.OutOfReach, "%s was not deleted, since an operator of release 0.1 would destroy its silent copies on their return. "+
+			"Run `requorum upgrade finish` first, or give their writes up with `requorum delete %[1]s --destroy-data --no-backup --confirm-stopped`", req.Cluster)
 	}
 	return r.Cluster, nil
 }

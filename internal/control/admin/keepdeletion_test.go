@@ -72,7 +72,9 @@ func TestALateUploadOfAnEarlierSpecUndoesNoDeletion(t *testing.T) {
 
 func TestABlockedClusterIsNotDeletedAheadOfItsStore(t *testing.T) {
 	bed := admintest.Start(t)
-	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) error { return errors.New("the store is down") }
+	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) (*fleet.PartialDeletion, error) {
+		return nil, errors.New("the store is down")
+	}
 	bed.Add(blockedBilling())
 	order := api.DeleteRequest{Cluster: "billing", UID: bed.Record("billing").UID}
 	require.Equal(t, fleet.OutOfReach, reasonOf(call(t, bed, pki.Admin, api.DeleteUnbacked, order)))
@@ -100,7 +102,9 @@ func TestARepeatedDeletionOwesNothingThatTheFirstHasStored(t *testing.T) {
 
 func TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore(t *testing.T) {
 	bed := admintest.Start(t)
-	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) error { return errors.New("its volumes can't be read") }
+	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) (*fleet.PartialDeletion, error) {
+		return nil, errors.New("its volumes can't be read")
+	}
 	bed.Add(blockedBilling())
 	require.NoError(t, bed.Server.DiscardAdoptee(t.Context(), "billing", bed.Record("billing").UID))
 	require.True(t, bed.Record("billing").Deleting)
@@ -108,7 +112,9 @@ func TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore(t *testing.T) {
 
 func TestARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore(t *testing.T) {
 	bed := admintest.Start(t)
-	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) error { return errors.New("the store is down") }
+	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) (*fleet.PartialDeletion, error) {
+		return nil, errors.New("the store is down")
+	}
 	for name, change := range map[fleet.ClusterName]func(*fleet.Cluster){
 		"inherited": func(c *fleet.Cluster) { c.Inherited = true },
 		"unopened":  func(c *fleet.Cluster) { c.Opened = 0 },
@@ -136,13 +142,13 @@ func TestADeletionThatMeetsTheEndOfABlockIsRefused(t *testing.T) {
 		c := admintest.Healthy(name, "z0r0m0", "z1r0m0", "z2r0m0")
 		c.Record.Blocked = &fleet.Block{Plan: "p"}
 		bed := admintest.Start(t)
-		bed.Server.ArchiveAll = func(ctx context.Context, _ fleet.Cluster) error {
+		bed.Server.ArchiveAll = func(ctx context.Context, _ fleet.Cluster) (*fleet.PartialDeletion, error) {
 			r, err := bed.Store.Get(ctx, name)
 			if err == nil {
 				meanwhile(&r.Cluster)
 				_, err = bed.Store.Put(ctx, r, nil)
 			}
-			return err
+			return nil, err
 		}
 		bed.Add(c)
 		require.Equal(t, fleet.Mismatch, reasonOf(call(t, bed, pki.Admin, api.DeleteUnbacked, api.DeleteRequest{Cluster: name, UID: c.Record.UID})), name)

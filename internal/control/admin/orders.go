@@ -159,6 +159,11 @@ func (s *Server) recordDeletion(ctx context.Context, req api.DeleteRequest, back
 			c.SettleLastWrites()
 			changed = true
 		}
+		if checked != nil && !c.Deleting {
+			c.Partial = checked.Partial
+		} else if req.NoLastWrites && c.Partial != nil {
+			c.Partial, changed = nil, true
+		}
 		c.Deleting, c.ConfirmedStopped = true, c.ConfirmedStopped || req.ConfirmedStopped
 		return changed, nil
 	}, aboutSpec) // whoever has applied it since takes it to be there

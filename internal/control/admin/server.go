@@ -50,7 +50,8 @@ type Deps struct {
 	// BackUp has a member of the cluster backed up now.
 	BackUp func(context.Context, api.BackUpRequest) (fleet.Backup, error)
 	// ArchiveAll, if set, is given a blocked cluster, and fails unless the store then has every write that any of its copies may have.
-	ArchiveAll func(context.Context, fleet.Cluster) error
+	// If it returns limits, that holds only for the copies which they cover.
+	ArchiveAll func(context.Context, fleet.Cluster) (*fleet.PartialDeletion, error)
 	// NoteCutover, if set, puts an adoption's cutover on record that only the cluster's members know of.
 	NoteCutover func(context.Context, fleet.ClusterName) error
 	// RefuseCopy, if set, fails for an adoption's copy that has not been cut over.

@@ -23,6 +23,13 @@ const deletedPrefix = "deleted/"
 
 func deletedOf(name fleet.ClusterName) string { return deletedPrefix + string(name) + "/" }
 
+// partialPrefix has a key for each of those whose deletion left some copies, until a person erases its backups.
+const partialPrefix = "partial/"
+
+func partialKey(name fleet.ClusterName, uid fleet.ClusterUID) string {
+	return partialPrefix + string(name) + "/" + string(uid)
+}
+
 // untoldPrefix has the last record of each deleted cluster, until the backup store has that.
 const untoldPrefix = "untold/"
 
@@ -45,6 +52,9 @@ func (s *Store) noteDeleted(ctx context.Context, r Record) ([]*pb.RequestOp, err
 	}
 	value, err := encode(highest, "")
 	writes := []*pb.RequestOp{putOp(deletedOf(c.Spec.Name)+string(c.UID), value), deleteOp(oneKey(inferredOf(c.Spec.Name) + string(c.UID)))}
+	if c.Partial != nil {
+		writes = append(writes, putOp(partialKey(c.Spec.Name, c.UID), value))
+	}
 	if err == nil && c.Deleting && c.KnowsUID() {
 		value, err = encode(s.CopyOf(r), "")
 		writes = append(writes, putOp(untoldKey(c), value))
@@ -138,7 +148,25 @@ func (s *Store) WasDeleted(ctx context.Context, name fleet.ClusterName, uid flee
 	return len(kvs) > 0, err
 }
 
-// FindDeleted returns the cluster that a log is of, if that WasDeleted and its record is gone.
+// MayDestroyStrays reports whether a cluster WasDeleted by an order that covers any copy which turns up, read or not.
+func (s *Store) MayDestroyStrays(ctx context.Context, name fleet.ClusterName, uid fleet.ClusterUID) (bool, error) {
+	if r, exists := s.Peek(name); exists && r.UID == uid {
+		return r.Deleting && r.Partial == nil, nil
+	}
+	if deleted, err := s.WasDeleted(ctx, name, uid); !deleted || err != nil {
+		return false, err
+	}
+	partial, err := s.read(ctx, oneKey(partialKey(name, uid)))
+	return len(partial) == 0 && err == nil, err
+}
+
+// GiveUpStrays extends a partial deletion to the copies that it left. It changes nothing for any other.
+func (s *Store) GiveUpStrays(ctx context.Context, name fleet.ClusterName, uid fleet.ClusterUID) error {
+	_, _, err := s.write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{deleteOp(oneKey(partialKey(name, uid)))}})
+	return err
+}
+
+// FindDeleted returns the cluster that a log is of, if its record is gone and MayDestroyStrays holds for it.
 func (s *Store) FindDeleted(ctx context.Context, log fleet.LogOwner) (fleet.ClusterUID, error) {
 	kvs, err := s.read(ctx, under(deletedPrefix))
 	if err != nil {
@@ -150,7 +178,7 @@ func (s *Store) FindDeleted(ctx context.Context, log fleet.LogOwner) (fleet.Clus
 		if !log.IsOf(uid, fleet.ShortReach) {
 			continue
 		}
-		if deleted, err := s.WasDeleted(ctx, name, uid); !deleted || err != nil {
+		if deleted, err := s.MayDestroyStrays(ctx, name, uid); !deleted || err != nil {
 			return "", err
 		}
 		return uid, nil

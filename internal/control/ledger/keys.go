@@ -23,6 +23,7 @@ var fates = map[string]fate{
 	overridePrefix:    keptAsItIs, // the store gives back the lost ones, and later outcomes
 	deletedPrefix:     keptAsItIs, // machines give back the lost ones
 	inferredPrefix:    keptAsItIs,
+	partialPrefix:     keptAsItIs, // it is written and lost with its deletion
 	lostPrefix:        keptAsItIs, // the store gives back all that lies under it
 	lostFleetKey:      keptAsItIs,
 	predecessorPrefix: keptAsItIs,

@@ -296,6 +296,9 @@ func withRestated(old fleet.RecordCopy, next fleet.Cluster, found restate.Findin
 	}
 	for _, uid := range restate.Replaced(old, found) { // or what is left of it would return when next is deleted
 		add(deletedOf(found.Name)+string(uid), fleet.Revision(0))
+		if found.WasDeletedInPart(uid) {
+			add(partialKey(found.Name, uid), fleet.Revision(0))
+		}
 		served, failed := encode(found.Served(old, uid), "")
 		writes, err = append(writes, putOp(inferredOf(found.Name)+string(uid), served)), errors.Join(err, failed)
 	}

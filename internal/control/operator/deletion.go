@@ -32,6 +32,9 @@ func (o *Operator) keepDeletion(ctx context.Context, r ledger.Record) error {
 	if unstored == nil || r.Inherited { // a rebuild would take the machines' word for the end of another fleet's cluster
 		return nil
 	}
+	if r.Partial != nil { // a machine's note has no limits, so a rebuild would take it for an order to destroy every copy
+		return unstored
+	}
 	if err := o.store.TellMachinesOfDeletion(ctx, r.Cluster); err != nil {
 		return errors.Join(unstored, err)
 	}

@@ -4,34 +4,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
 	"requorum/internal/node/backup"
 )
 
 // A blocked cluster has no last backup, and its deletion destroys every copy. So that goes ahead only once
 // each copy has been read or is gone, and the store can restore the last entry that any of them has.
-// A person's word that the silent members are off leaves their volumes be, and gives up what only those could prove.
-// A silent mirror would be destroyed on its return, so that word does not cover it, unless the record is a rebuilt one.
-// That can list mirrors which went long ago.
+// The exception is a partial deletion, which needs only what is known to be committed.
 
-// archiveAll comes just before such a deletion.
-func (o *Operator) archiveAll(ctx context.Context, c fleet.Cluster) error {
+// archiveAll comes just before such a deletion. It returns the deletion's limits, if that must leave some copies.
+func (o *Operator) archiveAll(ctx context.Context, c fleet.Cluster) (*fleet.PartialDeletion, error) {
 	if c.MayBeDeletedBefore() {
 		notes, err := o.backups.DeletionNotes(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
 		if err != nil || notes.Gone { // an earlier deletion has ended the store's history
-			return err
+			return nil, err
 		}
 	}
 	look, err := o.assessHere(ctx, c.Spec.Name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	look.Record.ConfirmedStopped = c.ConfirmedStopped
-	return o.archiveHeld(ctx, look)
+	return plan.LimitDeletion(look), o.archiveHeld(ctx, look)
 }
 
 // archiveHeld stores what is known to be committed even if it then fails, since a person may give up the rest.
@@ -49,12 +47,10 @@ func (o *Operator) archiveHeld(ctx context.Context, look message.Assessment) err
 		}
 	}
 	last := look.Held.Last
-	silentMirror := slices.ContainsFunc(look.Held.Unknown, func(unread fleet.Copy) bool { return unread.Mirror != "" })
-	leavesThem := c.ConfirmedStopped && (!silentMirror || c.Hold != nil)
 	switch {
 	case look.Block == nil:
 		return errors.New("it is being recovered, and can be backed up once it has opened")
-	case leavesThem && (len(look.Held.Unknown) > 0 || c.Hold.Kind() == fleet.HeldUnread):
+	case plan.LimitDeletion(look) != nil:
 		if last.Index != 0 && committed.Commit.Index != 0 {
 			last = committed.Commit
 		}

@@ -19,11 +19,11 @@ func (o *Operator) clearForDeletion(ctx context.Context, e reconcile.ClearForDel
 	return err
 }
 
-// wasDeleted takes a failure for no, which only keeps more.
+// wasDeleted reports whether a deletion covers a copy that its cluster's record does not list. It takes a failure for no, which only keeps more.
 func (o *Operator) wasDeleted(ctx context.Context, id fleet.Identity) bool {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	deleted, err := o.store.WasDeleted(ctx, id.Volume.Cluster(), id.UID)
+	deleted, err := o.store.MayDestroyStrays(ctx, id.Volume.Cluster(), id.UID)
 	return err == nil && deleted
 }
 

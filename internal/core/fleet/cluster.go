@@ -167,6 +167,8 @@ type Deletion struct {
 	Fenced bool `json:"fenced,omitempty"`
 	// ConfirmedStopped is the person's word that the other members are off.
 	ConfirmedStopped bool `json:"confirmedStopped,omitempty"`
+	// Partial is set if the order rested on that word, since some copies could not be read.
+	Partial *PartialDeletion `json:"partial,omitzero"`
 }
 
 // Role is a member's part in the current generation, as last confirmed by a leader.

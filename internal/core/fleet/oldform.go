@@ -23,6 +23,7 @@ func (v Version) Form(value any) any {
 }
 
 func (c Cluster) oldForm() Cluster {
+	c.Partial = nil // no such deletion is accepted until the version is raised
 	return c
 }
 

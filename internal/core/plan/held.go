@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 )
@@ -35,4 +37,19 @@ func (p *planner) shownBy(c fleet.Copy) (*fleet.Disk, *fleet.Refusal) {
 		return t.Disk, t.Fault
 	}
 	return nil, nil
+}
+
+// LimitDeletion returns the limits under which a blocked cluster may be deleted although some copies could not be read.
+// It is nil if all were read, or if the person has not confirmed that the silent members are off.
+//
+// No command can read a mirror once its cluster's record is gone, so that word is not enough for a silent mirror.
+// The exception is a rebuilt record, which can list mirrors that went long ago, and can lack copies that exist.
+func LimitDeletion(look message.Assessment) *fleet.PartialDeletion {
+	c, unread := look.Record, look.Held.Unknown
+	silentMirror := slices.ContainsFunc(unread, func(silent fleet.Copy) bool { return silent.Mirror != "" })
+	mayLackCopies := c.Hold.Kind() == fleet.HeldUnread
+	if !c.ConfirmedStopped || silentMirror && c.Hold == nil || len(unread) == 0 && !mayLackCopies {
+		return nil
+	}
+	return c.Sparing(unread)
 }

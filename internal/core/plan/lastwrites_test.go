@@ -1,16 +1,14 @@
 package plan
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
-	"requorum/internal/lab/known"
 )
 
 func TestADeletionDestroysNothingUntilAMajoritysFreshestLogIsStored(t *testing.T) {
@@ -52,22 +50,35 @@ func TestADeletionAfterARebuildWaitsOnlyWhileAVolumeIsLeft(t *testing.T) {
 	require.Empty(t, s.Cluster.Members)
 }
 
-func TestVolumesThatReturnDuringAConfirmedDeletionAreStoredFirst(t *testing.T) {
+func TestADeletionLeavesTheCopiesThatItCouldNotReadThoughTheyReturn(t *testing.T) {
 	s := healthy(3)
-	s.strand(1, 2, 3)
-	s.Cluster.Deleting, s.Cluster.ConfirmedStopped = true, true // as an order with no last backup leaves it
-	var stored bool
-	for pass := 0; pass < 10 && len(s.Cluster.Retired) == 0; pass++ {
-		for n := 1; n <= 3; n++ {
-			s.arrive(n, n)
-			s.testify(n, 12, 1)
-		}
+	mirror := fleet.Mirror{ID: "silent", Of: s.Cluster.Identity(*s.member(2)), Keeper: machineID(4), State: fleet.InForce}
+	s.Cluster.Mirrors, s.Cluster.Hold = []fleet.Mirror{mirror}, &fleet.Hold{Cause: fleet.OutOfReach}
+	s.strand(2, 3)
+	s.machine(4, func(m *Machine) { m.Silent = true })
+	s.testify(1, 10, 1)
+	s.Cluster.ConfirmedStopped = true
+	s.Cluster.Partial = LimitDeletion(message.Assessment{Record: s.Cluster, Held: (&planner{Observation: s.Observation}).heldByCopies()})
+	s.Cluster.Deleting = true
+
+	s.machine(4, func(m *Machine) { m.Silent = false })
+	for n := 2; n <= 3; n++ {
+		s.machine(n, func(m *Machine) { m.Silent = false })
+		s.arrive(n, n)
+		s.testify(n, 12, 1)
+	}
+	destroyed := map[fleet.VolumeID]bool{}
+	for pass := 0; !s.last.Forget; pass++ {
+		require.Less(t, pass, 10, "the name is never freed: %s", s.last.Conclusion)
+		s.Now = s.Now.Add(lease)
 		s.next()
-		stored = stored || slices.ContainsFunc(s.last.Steps, func(step Step) bool { return step.StoreLastWrites != nil })
+		for _, step := range s.last.Steps {
+			require.Empty(t, step.DeleteMirror)
+			if step.Schedule == scheduling.Delete {
+				destroyed[step.Volume] = true
+				s.Volumes[step.Volume] = Seen{Where: scheduling.Volume{ID: step.Volume, Status: scheduling.Gone}}
+			}
+		}
 	}
-	var err error
-	if !stored {
-		err = fmt.Errorf("%d volumes are doomed with their last writes", len(s.Cluster.Retired))
-	}
-	known.Bug{Name: "returning-volumes-are-destroyed-unstored", Symptom: "3 volumes are doomed"}.Always(t, err)
+	require.Equal(t, map[fleet.VolumeID]bool{vol(1): true}, destroyed)
 }

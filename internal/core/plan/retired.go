@@ -39,6 +39,8 @@ func (p *planner) sealRetired() {
 // deleteRetired destroys retired volumes and old mirrors. Those that may hold lost writes go only with the cluster.
 func (p *planner) deleteRetired() {
 	if p.Cluster.Deleting {
+		// A keeper deletes nothing for a mirror that is only struck off the record.
+		p.next.Mirrors = slices.DeleteFunc(p.next.Mirrors, func(m fleet.Mirror) bool { return p.Cluster.Partial.Leaves(p.Cluster.CopyOf(m)) })
 		p.discardMirrors(func(fleet.Mirror) bool { return true })
 	} else if !p.AwaitsBase { // only they may have the writes that the archive lacks
 		p.disposeOfMirrors()
@@ -54,7 +56,7 @@ func (p *planner) deleteRetired() {
 		case p.holdsNamesake(r.Volume):
 			return true
 		case s.Where.Status == scheduling.Available && !p.Cluster.Deleting && Lingers(r, p.Machines[s.Where.Machine], p.Now):
-		case s.Where.Status == scheduling.Available:
+		case s.Where.Status == scheduling.Available && !p.leaves(r.Volume):
 			due = append(due, r.Volume)
 		default:
 			return p.gone(r.Volume)
@@ -153,7 +155,12 @@ func ownRetired(c fleet.Cluster) []fleet.Retired {
 
 // undeletable reports whether only a person, or a machine's return, can let a volume be destroyed.
 func (p *planner) undeletable(r fleet.Retired) bool {
-	return p.next.HasRetired(r.Volume) && (p.lasted(p.beyondDeletion(r)) || p.spared(r.Volume) != "")
+	return p.next.HasRetired(r.Volume) && (p.leaves(r.Volume) || p.lasted(p.beyondDeletion(r)) || p.spared(r.Volume) != "")
+}
+
+// leaves reports whether the order to delete the cluster does not cover a volume, which may be ahead of the backup store.
+func (p *planner) leaves(v fleet.VolumeID) bool {
+	return p.Cluster.Partial.Leaves(fleet.Copy{Volume: v})
 }
 
 // beyondDeletion holds while a volume is out of reach, or can't be read before it is destroyed.

@@ -43,3 +43,8 @@ func (f Findings) orderedDeleted(left fleet.RecordCopy, uid fleet.ClusterUID) bo
 		return o.UID == uid && !RebuiltBetween(o.Version, f.Served(left, uid))
 	})
 }
+
+// WasDeletedInPart reports whether the store's last record of a cluster is that of a deletion which left some copies.
+func (f Findings) WasDeletedInPart(uid fleet.ClusterUID) bool {
+	return slices.ContainsFunc(f.Stored, func(s Stored) bool { return s.UID == uid && s.Copy != nil && s.Copy.Record.Partial != nil })
+}

@@ -198,7 +198,7 @@ func (f Findings) newestRecord(left fleet.RecordCopy, uid fleet.ClusterUID) flee
 		if was.OwesLastWrites() && !c.Deleting {
 			c.OweLastWrites()
 		}
-		c.Deleting, c.Pause = c.Deleting || was.Deleting, was.Pause
+		c.Deleting, c.Partial, c.Pause = c.Deleting || was.Deleting, cmp.Or(was.Partial, c.Partial), was.Pause
 		c.LeaseBound.Longest = max(c.LeaseBound.Longest, was.LeaseBound.Longest) // a later generation's copy may be older than a raise
 	}
 	return c

@@ -319,11 +319,22 @@ func readSource(s adoption.Source, dir string) (adoption.Source, error) {
 }
 
 func adoptCutoverCommand(g *globals) *cobra.Command {
+	var stopped bool
 	o := &adoptOrder{
-		give: giveByName(api.CutOver),
+		give: func(ctx context.Context, client *access.Client, a fleetfile.Adoption) error {
+			if stopped {
+				return giveByName(api.ConfirmOldStopped)(ctx, client, a)
+			}
+			return giveByName(api.CutOver)(ctx, client, a)
+		},
 		done: func(a api.Adoption) (bool, error) {
 			if a.Stage.Undecided() && a.Cause != nil {
 				return false, fleet.Refuse(a.Cause.Reason, "the cutover was put off, and the old cluster serves as before: %s", a.Cause.Detail)
+			}
+			if a.Stage == adoption.Opening && !a.Stranded && len(a.Unstopped) > 0 {
+				return false, fleet.Refuse(fleet.Unsealed, "NEITHER CLUSTER TAKES WRITES, since the old members at %s have not been seen to stop. "+
+					"The new cluster opens by itself once an operator reaches them. Or make sure that they are off, and run `%s`",
+					strings.Join(a.Unstopped, ", "), g.command("adopt cutover %s --confirm-stopped", a.Name))
 			}
 			return a.Stage == adoption.Adopted, givenUp(a)
 		},
@@ -334,12 +345,15 @@ func adoptCutoverCommand(g *globals) *cobra.Command {
 			}
 		},
 	}
-	return o.command(g, &cobra.Command{
+	cmd := o.command(g, &cobra.Command{
 		Use: "cutover (CLUSTER | -f FILE)", Short: "Stop the old cluster's writes, and open the new one",
 		Long: "Compare the two clusters, take the old one's quorum away for good, compare them again, and open the new one.\n" +
-			"If they differ it exits 3, and the old cluster serves on.",
+			"If they differ it exits 3, and the old cluster serves on. It also exits 3 if an old member is not seen to stop,\n" +
+			"and the new cluster then stays shut until that member is reached, or you confirm that it is off.",
 		Example: "  requorum adopt cutover shop",
 	})
+	cmd.Flags().BoolVar(&stopped, "confirm-stopped", false, "you know that the old members for which the cutover waits are off, and not just cut off or paused")
+	return cmd
 }
 
 func describeCutover(a api.Adoption) string {

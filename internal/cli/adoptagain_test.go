@@ -49,3 +49,25 @@ func TestAStartAfterTheCutoverSaysThatItCopiedNothing(t *testing.T) {
 		require.Contains(t, o.run(c.code, "adopt", "start", "shop", "--from", from), c.says, name)
 	}
 }
+
+func TestACutoverNamesTheOldMemberThatItWaitsForAndTakesAPersonsWord(t *testing.T) {
+	t.Parallel()
+	const peer = "http://192.0.2.1:2380"
+	o := onCall{admintest.Start(t), t}
+	var confirmed atomic.Bool
+	api.CutOver.Handle(o.Mux, func(context.Context, fleet.ClusterName) (none rpc.None, _ error) { return none, nil })
+	api.ConfirmOldStopped.Handle(o.Mux, func(context.Context, fleet.ClusterName) (none rpc.None, _ error) {
+		confirmed.Store(true)
+		return none, nil
+	})
+	api.ListAdoptions.Handle(o.Mux, func(context.Context, []fleet.ClusterName) ([]api.Adoption, error) {
+		if confirmed.Load() {
+			return []api.Adoption{{Name: "shop", Stage: adoption.Adopted, Revision: 7, Stranded: true}}, nil
+		}
+		return []api.Adoption{{Name: "shop", Stage: adoption.Opening, Adopting: api.Adopting{Unstopped: []string{peer}}}}, nil
+	})
+	out := o.run(exitRefused, "adopt", "cutover", "shop")
+	require.Contains(t, out, peer)
+	require.Contains(t, out, "--confirm-stopped")
+	require.Contains(t, o.run(0, "adopt", "cutover", "shop", "--confirm-stopped"), "takes writes")
+}

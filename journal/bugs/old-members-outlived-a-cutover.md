@@ -14,8 +14,12 @@ A member is told only while it lists this adoption's seats with half of the vote
 
 **Cost.** The pause includes the old members' exit: 0.12 s on a busy host, where it was 0.05 s. It is 10 s if one is silent just then, and 1 s if a new member is. The credentials stay in the ledger while an operator tries. One that finds a port closed can't tell a stopped member from a firewall, so it tries for the whole day. If a rebuild of the ledger loses a decision between the stop and the opening, a person must start the old members again. A quiet watch at a member of an earlier release may end as compacted.
 
-## What can't be fixed
+## The member that is cut off
 
-Take an old member that hears nothing from the fleet after the fence. It sees the same in two runs: one in which the copy opens, and a plain partition. Stock etcd answers `serializable` reads in the second, and so in the first. The only other course is to keep the copy shut until that member answers. But a dead host never does, and the rest of the old cluster has been stopped, so one failed host would leave no cluster at all.
+Take an old member that hears nothing from the fleet after the fence. It sees the same in two runs: one in which the copy opens, and a plain partition. Stock etcd answers `serializable` reads in the second, and so in the first. The only other course is to keep the copy shut until that member answers. That was first rejected, because a dead host never answers, and so one failed host would leave no cluster at all. An outside check showed what the argument left out: a cutover is planned, so a person is there to say that the host is dead.
 
-**Tests.** `TestAfterACutoverTheOldMembersAnswerNobody` is now a plain test, and failed while the request was dropped. So did `adopter` `TestAnOldMemberThatMissesTheCutoverIsStoppedOnItsReturn`, whose read in the partition is an expected failure. `TestAClusterThatTheSeatsDoNotFenceIsNotStopped` is for the guard.
+The copy now stays shut until each old member has been seen to stop, or a person confirms it. The word can't be given in advance, since every old member must be running for the cutover to be decided.
+
+Waiting raised a new case. If the operator died just after stopping the members, the next one would find only closed ports, and would need a person. Taking a refused connection for a stop would mend that, but a firewall refuses connections too. So the operator now writes each member's name to the ledger when that member's reply arrives, and only then tells it to stop. This adds one write for each old member to the pause.
+
+**Tests.** `TestAfterACutoverTheOldMembersAnswerNobody` failed while the request was dropped. `adopter` `TestACutoverStaysShutUntilAnOldMemberThatWasCutOffIsStopped` replaces the expected failure. `TestAClusterThatTheSeatsDoNotFenceIsNotStopped` is for the guard.

@@ -81,6 +81,7 @@ spec:
                       enum: [Follow, Cutover, Abort]
                       default: Follow
                       description: With Follow, this cluster keeps a copy, and passes its clients' calls to the old one. It also takes back a Cutover that is not yet done.
+                    confirmedStopped: {type: boolean, description: Your word that the old members for which the cutover waits are off. Set it only when the status asks for it.}
               x-kubernetes-validations:
                 - {rule: '!has(self.layout) || size(self.layout) == self.members || oldSelf.hasValue()', optionalOldSelf: true, message: the layout needs one place for each member}
                 - {rule: '!has(self.adopt) || has(oldSelf.adopt)', message: only a new cluster can adopt}

@@ -59,6 +59,8 @@ type attempt struct {
 
 	wantsTurn, hasTurn atomic.Bool
 	doing              atomic.Pointer[api.Adopting]
+	// unstopped has the peer URLs of the old members for which the opening waits, once they are overdue.
+	unstopped atomic.Pointer[[]string]
 }
 
 func (t *attempt) record() adoption.Record { return t.cached(t.name).Record }
@@ -89,6 +91,9 @@ func (t *attempt) progress() (p api.Adopting) {
 	if doing := t.doing.Load(); doing != nil {
 		p = *doing
 		p.Relaying = t.copy.inUse.Load()
+	}
+	if unstopped := t.unstopped.Load(); unstopped != nil {
+		p.Unstopped = *unstopped
 	}
 	if state := t.copy.state.Load(); state != nil && state.Copy != nil {
 		_, _, p.Lag = t.tap.standing(state.Copy.At.Index)
@@ -501,7 +506,9 @@ func (t *attempt) removeNote(ctx context.Context) error {
 	if err := t.Store.AwaitHeld(ctx, t.cached(t.name).At); err != nil {
 		return err
 	}
-	t.dismissOnce(ctx)
+	if err := t.awaitStop(ctx); err != nil {
+		return err
+	}
 	state, err = t.sendMark(ctx, state.Copy.Link, adoption.Mark{Opens: true})
 	if err == nil && state.Copy != nil {
 		return errWaiting

@@ -34,7 +34,7 @@ import (
 // stranger who gives an address for the reply. That needs no seat, and any operator can do it at any later time.
 
 const (
-	// dismissWithin is how long the opening waits for an old member. Every one has just answered at the fence.
+	// dismissWithin is how long an old member is waited for before people are told. Every one has just answered at the fence.
 	dismissWithin = 10 * time.Second
 	// dismissFor is how long one attempt goes on trying afterwards.
 	dismissFor = 24 * time.Hour
@@ -48,8 +48,10 @@ type dismissal struct {
 	// An old member keeps the first URL that it is given for an ID.
 	id  uint64
 	url string
-	// asked has each peer URL's member, and told has those members, in hexadecimal.
+	// asked has the peer URL of each member that was asked for a vote, by its ID in hexadecimal. told has those that replied.
 	asked, told sync.Map
+	// beforeTelling, if set, must succeed before the member at a peer URL is told.
+	beforeTelling func(ctx context.Context, peer string) error
 	// left are the peer URLs of those that may still run.
 	left []string
 }
@@ -72,7 +74,13 @@ func (d *dismissal) open(ctx context.Context, r adoption.Record) (err error) {
 			http.NotFound(w, r)
 			return
 		}
-		d.told.Store(r.Header.Get("X-Server-From"), true)
+		if peer, asked := d.asked.Load(r.Header.Get("X-Server-From")); asked {
+			if d.beforeTelling != nil && d.beforeTelling(r.Context(), peer.(string)) != nil {
+				w.WriteHeader(http.StatusServiceUnavailable) // it is asked again
+				return
+			}
+			d.told.Store(peer, true)
+		}
 		w.WriteHeader(http.StatusForbidden)
 	})}
 	go func() { _ = d.server.Serve(l) }() // until it is closed
@@ -88,8 +96,8 @@ func (d *dismissal) close() {
 
 // stopAll must not be called while the old cluster may yet have to go on.
 func (d *dismissal) stopAll(ctx context.Context, r adoption.Record) {
-	if d.left = r.OldPeers; d.began.IsZero() {
-		d.began = time.Now()
+	if d.began.IsZero() {
+		d.began, d.left = time.Now(), r.OldPeers
 	}
 	ctx, cancel := context.WithTimeout(ctx, dismissWithin)
 	defer cancel()
@@ -113,9 +121,9 @@ func (d *dismissal) stopAll(ctx context.Context, r adoption.Record) {
 func (d *dismissal) stop(ctx context.Context, r adoption.Record, peer string) (done bool, _ error) {
 	listed, err := d.view(ctx, peer)
 	if err != nil {
-		member, _ := d.asked.Load(peer)
-		if _, told := d.told.Load(member); told {
-			return ctx.Err() == nil && !os.IsTimeout(err), nil
+		if _, told := d.told.Load(peer); told || slices.Contains(r.Told, peer) {
+			cutOff := os.IsTimeout(err) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
+			return ctx.Err() == nil && !cutOff, nil
 		} else if errors.Is(err, syscall.ECONNREFUSED) {
 			return false, err
 		}
@@ -126,7 +134,7 @@ func (d *dismissal) stop(ctx context.Context, r adoption.Record, peer string) (d
 	if i < 0 || 2*widthOf(r, old) < len(old.Voters())+old.Votes() { // a cluster that was set up alike has the same ID, but not the seats
 		return true, nil
 	}
-	d.asked.Store(peer, hexadecimal(uint64(old.Real[i].ID)))
+	d.asked.Store(hexadecimal(uint64(old.Real[i].ID)), peer)
 	_ = d.askForVote(ctx, peer, old.Real[i].ID) // or at the next try
 	return false, nil
 }
@@ -156,8 +164,38 @@ func (d *dismissal) askForVote(ctx context.Context, peer string, member fleet.Me
 func (t *attempt) dismissOnce(ctx context.Context) {
 	if r := t.record(); r.Stage == adoption.Opening && r.HeldBy(t.claimed) && t.dismissal.began.IsZero() {
 		t.part(ctx, partWithin+dismissWithin+feedTimeout)
+		t.dismissal.beforeTelling = t.noteTold
 		t.dismissal.stopAll(ctx, r)
 	}
+}
+
+// noteTold lets the next attempt go on by itself, if this one ends between the old members' stop and the opening.
+func (t *attempt) noteTold(ctx context.Context, peer string) error {
+	if t.Store.FleetVersion() < fleet.Version02 || slices.Contains(t.record().Told, peer) {
+		return nil
+	}
+	return t.note(ctx, func(r *adoption.Record) { r.NoteTold(peer) })
+}
+
+// awaitStop stops the old members, and fails unless the copy may then open.
+func (t *attempt) awaitStop(ctx context.Context) error {
+	if t.dismissal.began.IsZero() {
+		t.dismissOnce(ctx)
+	} else if r := t.record(); r.MayOpen(t.dismissal.left) != nil {
+		pace.Sleep(ctx, pointEvery)
+		t.dismissal.stopAll(ctx, r)
+	}
+	r, left := t.record(), t.dismissal.left
+	if !r.HeldBy(t.claimed) {
+		return errSuperseded
+	}
+	refusal := r.MayOpen(left)
+	if refusal == nil {
+		t.unstopped.Store(nil)
+	} else if t.unstopped.Swap(&left) == nil {
+		slog.Warn("a cutover waits for old members to stop, and neither cluster takes writes", "cluster", t.name, "peers", left)
+	}
+	return asError(refusal)
 }
 
 // dismissAgain is for those that have missed the cutover.

@@ -3,7 +3,6 @@ package adopter
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -20,7 +19,6 @@ import (
 	"go.uber.org/zap"
 
 	"requorum/internal/core/adoption"
-	"requorum/internal/lab/known"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -106,30 +104,85 @@ func TestAnOldPeerWhoseNameIsGoneKeepsNoOtherRunning(t *testing.T) {
 	require.Contains(t, d.left, gone)
 }
 
-func TestAnOldMemberThatMissesTheCutoverIsStoppedOnItsReturn(t *testing.T) {
-	t.Parallel()
+// cutOffAtTheCutover returns an adoption whose first attempt could not reach the old member, and has left the copy shut.
+func cutOffAtTheCutover(t *testing.T) (*lone, shop) {
 	old := startLone(t)
 	old.fence(t, "")
 	old.cutOff.Store(true)
 	s := startShop(t, old.record, api.CopyState{Copy: new(adoption.Copy)})
 	first := s.attempt()
-	_ = first.open(t.Context()) // the record shows how it went
-	first.dismissal.close()
-	require.Equal(t, adoption.Adopted, s.cached("shop").Stage)
-	var result error
-	if _, err := old.Server.Range(t.Context(), &pb.RangeRequest{Key: []byte("k"), Serializable: true}); err == nil {
-		result = errors.New("an old member that is cut off still answers")
+	first.tap = newTap(first.hasTurn.Load)
+	defer first.dismissal.close()
+	for ctx := patient(t); first.progress().Unstopped == nil; {
+		require.NoError(t, ctx.Err())
+		require.Error(t, first.open(ctx))
 	}
-	known.Bug{Name: "old-members-answered-after-a-cutover", Symptom: "still answers"}.Always(t, result)
+	require.Equal(t, old.record.OldPeers, first.progress().Unstopped)
+	_, err := old.Server.Range(t.Context(), &pb.RangeRequest{Key: []byte("k"), Serializable: true})
+	require.NoError(t, err, "the old member still answers")
+	require.True(t, s.isShut(t), "so the copy must not have opened")
+	return old, s
+}
+
+// openUntil has another operator, which has only the record, work on the adoption until it is in some state.
+func (s shop) openUntil(t *testing.T, reached func(adoption.Record) bool) {
+	next := s.attempt()
+	defer next.dismissal.close()
+	for ctx := patient(t); !reached(s.cached("shop").Record); {
+		require.NoError(t, ctx.Err())
+		_ = next.open(ctx) // the record shows how it went
+	}
+}
+
+func (s shop) isShut(t *testing.T) (shut bool) {
+	patiently(t, func(c *assert.CollectT) {
+		state, err := s.stateOf(t.Context(), s.cached("shop").Record)
+		require.NoError(c, err)
+		shut = state.Copy != nil
+	})
+	return shut
+}
+
+func isFinished(r adoption.Record) bool { return r.Stage == adoption.Adopted && r.Owner == "" }
+
+func TestACutoverStaysShutUntilAnOldMemberThatWasCutOffIsStopped(t *testing.T) {
+	t.Parallel()
+	old, s := cutOffAtTheCutover(t)
+	old.cutOff.Store(false)
+	s.openUntil(t, isFinished)
+	require.True(t, old.stopped())
+	require.False(t, s.isShut(t))
+}
+
+func TestACutoverOpensOnAPersonsWordAndStopsTheOldMemberOnItsReturn(t *testing.T) {
+	t.Parallel()
+	old, s := cutOffAtTheCutover(t)
+	patiently(t, func(c *assert.CollectT) {
+		_, err := s.confirmStopped(t.Context(), "shop")
+		require.NoError(c, err)
+	})
+	s.openUntil(t, func(r adoption.Record) bool { return r.Stage == adoption.Adopted })
+	require.False(t, s.isShut(t))
+	require.True(t, s.cached("shop").Stranded)
 
 	old.cutOff.Store(false)
-	next := s.attempt() // of another operator, which has only the record
-	defer next.dismissal.close()
-	for ctx := patient(t); !s.cached("shop").Idle(s.cluster("shop")); {
-		require.NoError(t, cmp.Or(next.open(ctx), ctx.Err()))
-	}
+	s.openUntil(t, isFinished)
 	require.True(t, old.stopped())
 	require.False(t, s.cached("shop").Stranded)
+}
+
+func TestACutoverNeedsNobodyIfItsOperatorDiesJustAfterStoppingTheOldMembers(t *testing.T) {
+	t.Parallel()
+	old := startLone(t)
+	old.fence(t, "")
+	s := startShop(t, old.record, api.CopyState{Copy: new(adoption.Copy)})
+	first := s.attempt()
+	for ctx := patient(t); first.awaitStop(ctx) != nil; {
+		require.NoError(t, ctx.Err())
+	}
+	first.dismissal.close()
+	require.True(t, old.stopped())
+	s.openUntil(t, isFinished)
 }
 
 // A cluster that was restored at the old addresses may have the old ID.

@@ -33,6 +33,7 @@ func (a *Adopter) Mount(mux *http.ServeMux) {
 			return nil
 		})
 	})
+	api.ConfirmOldStopped.Handle(mux, a.confirmStopped)
 	api.CallOffCutover.Handle(mux, func(ctx context.Context, name fleet.ClusterName) (rpc.None, error) {
 		slog.Info("asked to call a cutover off", "by", rpc.Caller(ctx), "cluster", name)
 		cause := fleet.Refuse(fleet.Mismatch, "%s called the cutover off", rpc.Caller(ctx).Name)
@@ -45,6 +46,11 @@ func (a *Adopter) Mount(mux *http.ServeMux) {
 	})
 	api.ListAdoptions.Handle(mux, a.list)
 	api.AskAdopting.Handle(mux, func(context.Context, rpc.None) (map[fleet.ClusterName]api.Adopting, error) { return a.progress(), nil })
+}
+
+func (a *Adopter) confirmStopped(ctx context.Context, name fleet.ClusterName) (rpc.None, error) {
+	slog.Warn("told that an adoption's old members are off", "by", rpc.Caller(ctx), "cluster", name)
+	return a.orderExisting(ctx, name, "confirmed that its old members are off", (*adoption.Record).ConfirmStopped)
 }
 
 // order changes a record, unless this order or a later one has already.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -24,6 +25,8 @@ type AdoptSpec struct {
 	From       []string `json:"from"`
 	SecretName string   `json:"secretName,omitempty"`
 	Goal       string   `json:"goal,omitempty"`
+	// ConfirmedStopped is a person's word that the old members for which the cutover waits are off.
+	ConfirmedStopped bool `json:"confirmedStopped,omitempty"`
 }
 
 // AdoptionStatus is a row of `requorum adopt status`.
@@ -133,6 +136,9 @@ func (s *ClusterStatus) show(a api.Adoption) {
 	shown.Version, shown.Lag, shown.Revision = a.Version, int64(a.Lag), int64(a.Revision)
 	if a.Cause != nil {
 		shown.Message = wordsOf(a.Cause)
+	} else if len(a.Unstopped) > 0 {
+		shown.Message = fmt.Sprintf("neither cluster takes writes until the old members at %s are seen to stop. If you know that they are off, set spec.adopt.confirmedStopped",
+			strings.Join(a.Unstopped, ", "))
 	} else if a.Problem != "" {
 		shown.Message = strings.TrimPrefix(shown.Message+": "+a.Problem, ": ")
 	}

@@ -51,6 +51,7 @@ func (a *adopting) standIn(copied fleet.ClusterUID) {
 	}
 	handle(api.CutOver, (*adoption.Record).AskCutover)
 	handle(api.CallOffCutover, func(r *adoption.Record) { _ = r.CallOff(nil) })
+	handle(api.ConfirmOldStopped, func(r *adoption.Record) { _ = r.ConfirmStopped() })
 	handle(api.AbortAdoption, func(r *adoption.Record) { _ = r.Abort(nil) })
 	api.ListAdoptions.Handle(a.bed.Mux, func(context.Context, []fleet.ClusterName) ([]api.Adoption, error) {
 		r := a.now()
@@ -138,6 +139,21 @@ func TestACutoverCanBeTakenBack(t *testing.T) {
 		a.respec(change)
 		require.False(t, a.now().Cutover)
 	}
+}
+
+func TestAnObjectConfirmsThatOldMembersAreOffOnlyWhileItsCutoverWaits(t *testing.T) {
+	a := startAdopting(t, "Retain", "Follow", "uid-shop")
+	a.respec(func(s *ClusterSpec) { s.Adopt.Goal, s.Adopt.ConfirmedStopped = goalCutover, true })
+	require.False(t, a.now().Cutover)
+	require.Contains(t, a.problem(), "take confirmedStopped out")
+
+	a.respec(func(s *ClusterSpec) { s.Adopt.ConfirmedStopped = false })
+	require.True(t, a.now().Cutover)
+	a.change(func(r *adoption.Record) { r.Stage, r.Cutover = adoption.Opening, false })
+	a.work()
+	require.False(t, a.now().Stranded)
+	a.respec(func(s *ClusterSpec) { s.Adopt.ConfirmedStopped = true })
+	require.True(t, a.now().Stranded)
 }
 
 func TestAnEditReachesACopy(t *testing.T) {

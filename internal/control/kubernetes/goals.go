@@ -37,6 +37,10 @@ func (c *EtcdCluster) goal() string {
 	return c.Spec.Adopt.Goal
 }
 
+func (c *EtcdCluster) confirmsStop() bool {
+	return c.Spec.Adopt != nil && c.Spec.Adopt.ConfirmedStopped
+}
+
 // orderOnce gives the fleet the goal of each new spec, and notes the outcome in the status.
 func (c *Controller) orderOnce(ctx context.Context, cached *EtcdCluster) (time.Duration, error) {
 	if !cached.awaitsOrder() {
@@ -86,6 +90,10 @@ func (c *Controller) orderAdoption(ctx context.Context, cluster *EtcdCluster) (n
 		return none, errOtherAdoption
 	case own && goal == goalAbort && (was.Stage.Undecided() || !leaving):
 		return none, c.orderOwn(ctx, cluster, was, api.AbortAdoption)
+	case own && was.Stage == adoption.Opening && cluster.confirmsStop():
+		return none, c.orderOwn(ctx, cluster, was, api.ConfirmOldStopped)
+	case goal == goalCutover && !was.Stage.Decided() && cluster.confirmsStop(): // or it would count later, with nobody having looked
+		return none, fleet.Refuse(fleet.Invalid, "no cutover is waiting for an old member to stop, so take confirmedStopped out until the status asks for it")
 	case goal == goalAbort && was.Stage.Undecided() && !leaving:
 		return none, fleet.Refuse(fleet.Mismatch, "this EtcdCluster did not begin the adoption of its name. An admin can end that with `requorum adopt abort`")
 	case own && goal != goalCutover && was.Cutover:

@@ -17,7 +17,7 @@ func (r *Record) Doubt(at fleet.Revision) {
 		r.Cause = fleet.Refuse(fleet.Busy, "the ledger was rebuilt meanwhile")
 	}
 	if r.Stage == Opening {
-		r.Stage, r.Revision = Following, 0
+		r.Stage, r.Revision, r.Stranded, r.Told = Following, 0, false, nil // the old members may be started again
 	}
 	r.Attempt, r.Cutover, r.Voting, r.Doubted = afterRebuild+Attempt(at), false, r.Stage == Aborted, r.Stage.Seated()
 }

@@ -108,8 +108,11 @@ type Record struct {
 	// Voting is set before one is given a vote, and until all have been seen to be gone.
 	Voting bool `json:"voting,omitzero"`
 	// Stranded is set if an abort could not reach the old cluster, which may still list a learner.
-	// After a cutover it is set while an operator tries to stop old members, and OldPeers has only those.
+	// A person sets it to let a cutover open without reaching some old members. It then stays set while an operator
+	// tries to stop those, and after the opening OldPeers has only them.
 	Stranded bool `json:"stranded,omitzero"`
+	// Told has the peer URLs of the old members that have been told to stop. It stays empty until the fleet's version is 0.2.
+	Told []string `json:"told,omitzero"`
 	// Made is set once the copy has a record of its own.
 	Made bool `json:"made,omitzero"`
 	// Doubted is set from a rebuild of the ledger until it is known whether the cutover was made. Operators of release
@@ -215,7 +218,7 @@ func (r *Record) Decide(f Fence) *fleet.Refusal {
 func (r *Record) Finish(history fleet.Revision) {
 	switch r.Stage {
 	case Opening, Adopted:
-		r.Stage, r.History = Adopted, history
+		r.Stage, r.History, r.Told = Adopted, history, nil
 		r.Forget()
 	case Aborting:
 		r.Stage, r.Voting, r.Doubted = Aborted, false, false

@@ -15,6 +15,8 @@ var (
 	CutOver        = rpc.New[fleet.ClusterName, rpc.None]("admin/cut-over", pki.Admin).Ordered()
 	CallOffCutover = rpc.New[fleet.ClusterName, rpc.None]("admin/call-off-cutover", pki.Admin).Ordered()
 	AbortAdoption  = rpc.New[fleet.ClusterName, rpc.None]("admin/abort-adoption", pki.Admin).Ordered()
+	// ConfirmOldStopped is a person's word that the old members for which a cutover waits are off.
+	ConfirmOldStopped = rpc.New[fleet.ClusterName, rpc.None]("admin/confirm-old-stopped", pki.Admin).Ordered()
 	// ListAdoptions returns those that are named, or else all, by name.
 	ListAdoptions = rpc.New[[]fleet.ClusterName, []Adoption]("admin/adoptions", pki.Admin, pki.Viewer)
 	// AskAdopting asks another operator how those fare that it works on.
@@ -68,6 +70,8 @@ type Adopting struct {
 	Doing adoption.Action `json:"doing,omitzero"`
 	// Problem is why the last try of that failed.
 	Problem string `json:"problem,omitzero"`
+	// Unstopped has the peer URLs of the old members for which a cutover waits. Neither cluster takes writes meanwhile.
+	Unstopped []string `json:"unstopped,omitzero"`
 	// Relaying is set if the copy has lately passed a client's call to the old cluster.
 	Relaying bool `json:"relaying,omitzero"`
 }

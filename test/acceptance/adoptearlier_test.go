@@ -25,18 +25,19 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
-	"requorum/internal/wire/access"
+	"requorum/internal/core/adoption"
 )
 
-// That release of 3.5 allows a transaction that later ones deny.
-const etcd35, etcd36 = "3.5.16", "3.6.18"
+const (
+	etcd35, etcd36 = "3.5.36", "3.6.18"
+	// unpatched allows a transaction that those deny. So does mislabelled, but its version hides that, so only a comparison can show it.
+	unpatched, mislabelled = "3.5.16", "3.5.16-as-3.5.36"
+)
 
 var buildEarlier = sync.OnceValues(func() (string, error) {
 	cache, err := os.UserCacheDir()
 	dir := filepath.Join(cmp.Or(os.Getenv("REQUORUM_TOOLS"), filepath.Join(cache, "requorum-tools")), "bin")
-	if out, failure := output(exec.Command("../../scripts/stock-etcd", dir, etcd35, etcd36)); failure != nil {
+	if out, failure := output(exec.Command("../../scripts/stock-etcd", dir, etcd35, etcd36, unpatched, mislabelled)); failure != nil {
 		return "", errors.Join(err, failure, errors.New(out))
 	}
 	return dir, nil
@@ -102,7 +103,7 @@ func (o *oldCluster) fill(bytes int) {
 
 func TestAdoptionRefusesWhatWouldBeLost(t *testing.T) {
 	t.Parallel()
-	program := earlier(t, "etcd", etcd35)
+	program := earlier(t, "etcd", mislabelled)
 	u := up(t, emptyFleet)
 	withV2 := u.startOld(program, 1, false, "--enable-v2")
 	v2 := func(method string) {
@@ -160,38 +161,41 @@ func (u user) followWithBlindUser(program string) (*oldCluster, *clientv3.Client
 	return old, blind
 }
 
-// restoreCopy returns a client of the copy as its archive has it at one of the old cluster's revisions.
-func (u user) restoreCopy(old *oldCluster, revision int64) *clientv3.Client {
-	u.eventually(func(t *assert.CollectT) { require.NoError(t, old.write()) }) // which takes that revision in a copy that is one short
-	u.awaitArchived(revision)
-	u.eventually(func(t *assert.CollectT) {
-		restored, _ := u.try("restore", "shop", "--to-revision", fmt.Sprint(revision), "--as", "again", "--wait", "0")
-		out, err := u.try("explain", "again")
-		require.NoError(t, err, restored+out)
-	})
-	u.eventually(func(t *assert.CollectT) {
-		require.Equal(t, message.Healthy, report[access.Explanation](t, u, "explain", "again").Summary.State)
-	})
-	tenant := report[access.Tenant](u.t, u, "env", "again", "--user", "root")
-	config, err := tenant.TLS()
-	require.NoError(u.t, err)
-	return u.dial(tenant.Endpoints, config, "")
+// etcd 3.5.16 lets a user who may only write ask for the previous value, and the copy's etcd would deny that as it applied it.
+func TestAnEtcdThatChecksFewerRightsIsAdoptedOnlyWithAuthOff(t *testing.T) {
+	t.Parallel()
+	const advice = "upgrade every member to 3.5.30"
+	program := earlier(t, "etcd", unpatched)
+	u := up(t, emptyFleet)
+	old := u.startOld(program, 1, true)
+	u.requireExit(3, advice, u.adoptStart(old)...)
+	old.requireAsItWas()
+
+	_, err := old.root.AuthDisable(t.Context())
+	require.NoError(t, err)
+	u.run(u.adoptStart(old)...)
+	_, err = old.root.AuthEnable(t.Context())
+	require.NoError(t, err)
+	u.eventually(func(t *assert.CollectT) { require.Equal(t, adoption.Aborted, u.adoption(t).Stage) })
+	require.Contains(t, u.adoption(t).Cause.Detail, advice)
+	old.requireAsItWas()
 }
 
-// etcd 3.5.16 lets a user who may only write ask for the previous value, and the copy's etcd denies that as it applies it.
-func TestACopysArchiveHasAWriteThatTheCopyAppliedDifferently(t *testing.T) {
+func TestAnAdoptionIsGivenUpIfAMemberGoesBackToAReleaseThatChecksFewerRights(t *testing.T) {
 	t.Parallel()
-	program := earlier(t, "etcd", etcd35)
 	u := up(t, emptyFleet)
-	old, blind := u.followWithBlindUser(program)
-	written, err := blind.Txn(t.Context()).Then(clientv3.OpPut("blind", "", clientv3.WithPrevKV())).Commit()
-	require.NoError(t, err)
-	known.Bug{Name: "routine-backups-of-a-copy-that-differed", Symptom: "lacks the write"}.Always(t, u.lacks(u.restoreCopy(old, written.Header.Revision), "blind"))
+	old := u.startOld(earlier(t, "etcd", etcd35), 1, true)
+	u.run(u.adoptStart(old)...)
+	old.kill(0)
+	old.members[0].Path = earlier(t, "etcd", unpatched)
+	old.start(0)
+	u.eventually(func(t *assert.CollectT) { require.Equal(t, adoption.Aborted, u.adoption(t).Stage) })
+	require.Contains(t, u.adoption(t).Cause.Detail, "runs etcd "+unpatched)
 }
 
 func TestABusyCopyGivesABackupOnlyIfItHasLeftNoWriteOut(t *testing.T) {
 	t.Parallel()
-	program := earlier(t, "etcd", etcd35)
+	program := earlier(t, "etcd", mislabelled)
 	u := up(t, emptyFleet)
 	old, blind := u.followWithBlindUser(program)
 	writing, stop := context.WithCancel(t.Context())
@@ -288,18 +292,4 @@ func TestAdoptKubernetes(t *testing.T) {
 	require.Empty(t, ended)
 	require.Error(t, first.call(t.Context(), http.MethodPost, configMaps+"?timeout=2s", `{"metadata":{"name":"late"}}`, nil), "a server that stayed behind")
 	t.Logf("%d objects were acknowledged, %d failed, and the longest wait was %s", len(acknowledged), failed.Load(), longest.Round(time.Millisecond))
-}
-
-// lacks is nil if a cluster has the key.
-func (u user) lacks(etcd *clientv3.Client, key string) (result error) {
-	u.eventually(func(t *assert.CollectT) {
-		ctx, cancel := context.WithTimeout(u.t.Context(), 5*time.Second)
-		defer cancel()
-		got, err := etcd.Get(ctx, key)
-		require.NoError(t, err)
-		if got.Count == 0 {
-			result = fmt.Errorf("it serves, and lacks the write of %q", key)
-		}
-	})
-	return result
 }

@@ -363,6 +363,8 @@ func (t *attempt) take(life, ctx context.Context, r adoption.Record, old adoptio
 			return err
 		} else if err := t.checkLevel(ctx, r); errors.As(err, new(fatal)) {
 			return err
+		} else if err := t.old.checkPatches(ctx, t.old.states(ctx, old.Real)); errors.As(err, new(fatal)) {
+			return err
 		}
 		pace.Sleep(ctx, lookEvery)
 	case adoption.AwaitTurn:

@@ -100,13 +100,23 @@ func (a *Adopter) viewDismissed(ctx context.Context, c fleet.Cluster, r *adoptio
 	return peers.widestView(ctx, *r).Real // which has the seats too, since none is on record
 }
 
-// lowestVersion needs neither a quorum nor a login. It is empty if no member answers.
-func (o *oldCluster) lowestVersion(ctx context.Context, members []adoption.Member) (lowest string) {
+// versions needs neither a quorum nor a login. It leaves out the members that don't answer.
+func (o *oldCluster) versions(ctx context.Context, members []adoption.Member) (all []string) {
 	for _, url := range o.clientURLs(members) {
 		var said version.Versions
 		_ = o.get(ctx, url+"/version", &said) // it then says none
-		if v, err := semver.NewVersion(said.Server); err == nil && !semver.New(cmp.Or(lowest, said.Server)).LessThan(*v) {
-			lowest = said.Server
+		if _, err := semver.NewVersion(said.Server); err == nil {
+			all = append(all, said.Server)
+		}
+	}
+	return all
+}
+
+// lowestVersion is empty if no member answers.
+func (o *oldCluster) lowestVersion(ctx context.Context, members []adoption.Member) (lowest string) {
+	for _, runs := range o.versions(ctx, members) {
+		if lowest == "" || semver.New(runs).LessThan(*semver.New(lowest)) {
+			lowest = runs
 		}
 	}
 	return lowest

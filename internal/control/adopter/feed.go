@@ -145,6 +145,11 @@ func (t *attempt) gather(ctx context.Context, b *batch, c adoption.Copy) error {
 		if err := t.old.roundUp(ctx, r.GetLeaseGrant()); err != nil {
 			return err
 		}
+		if r.GetAuthEnable() != nil {
+			if err := t.old.checkPatchesForAuth(ctx); err != nil {
+				return err
+			}
+		}
 		if r != nil || i == len(entries)-1 {
 			if err := b.add(r, adoption.Mark{At: e.Position}); err != nil {
 				return err

@@ -35,6 +35,8 @@ type oldCluster struct {
 	leastTTL atomic.Int64
 	// clients are by their endpoints.
 	clients sync.Map
+	// authOff is set from when auth was seen to be off until an entry turns it on.
+	authOff atomic.Bool
 }
 
 // oldMember is one member's own word, and a client of that member alone.

@@ -99,6 +99,12 @@ func (a *Adopter) survey(ctx context.Context, req api.AdoptRequest, id uint64, w
 			r.Source.Endpoints = more
 		}
 	}
+	if err := old.checkPatches(ctx, states); err != nil {
+		if tooEarly, refused := errors.AsType[fatal](err); refused {
+			return r, tooEarly.Refusal
+		}
+		return r, fleet.Refuse(fleet.OutOfReach, "the old cluster does not say whether it has auth on: %v", err)
+	}
 	r.Source.Logins, err = checkLogins(ctx, r.Source)
 	if err := cmp.Or(err, old.checkV2(ctx), checkPeerPorts(ctx, r)); err != nil || was.Stage.Seated() {
 		return r, err

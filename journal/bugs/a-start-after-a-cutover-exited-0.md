@@ -12,6 +12,6 @@
 
 **Cost.** A script that runs `start` again after its cutover now gets exit 3. With `-f`, the file's other clusters still go on. Each start makes one more call.
 
-**What remains.** An earlier command still exits 0. A new `EtcdCluster` takes over the cluster that was adopted from its address while the etcd there can't be asked. `adopter` `TestAnEtcdThatCannotBeAskedIsNotTakenForFenced` stays the expected failure for both.
+**On Kubernetes.** That fix left a new `EtcdCluster` saying `Adopted` in the same case. The operator now refuses every such start, and the controller takes the cluster over under the stage `TakenOver`, with a message that nothing was copied. So whoever waits for `Following` or `Adopted`, as the manual says, is never told to move clients. The other way was to refuse the object until a person edits it. That lost, because restoring a namespace from its manifests would then leave every adopted cluster without its Secret. The tests are `adopter` `TestAnEtcdThatCannotBeAskedIsNotTakenForFenced` and `kubernetes` `TestOnlyTheSameManifestTakesAnAdoptedClusterOver`.
 
 **Tests.** `cli` `TestAStartAfterTheCutoverSaysThatItCopiedNothing`, which failed first, and `TestAfterACutoverTheOldMembersAnswerNobody` on real processes.

@@ -61,12 +61,11 @@ func patiently(t *testing.T, check func(*assert.CollectT)) {
 }
 
 func TestAStartIsARepeatOnlyWhileTheOldClusterIsFenced(t *testing.T) {
-	for want, names := range map[fleet.Reason][]string{"": {"old", adoption.SeatPrefix + "1-uid"}, fleet.Invalid: {"old"}} {
+	for want, names := range map[fleet.Reason][]string{fleet.Mismatch: {"old", adoption.SeatPrefix + "1-uid"}, fleet.Invalid: {"old"}} {
 		source := idle{names: names}.serve(t)
 		s := startShop(t, adoption.Record{Stage: adoption.Adopted, Source: source, OldID: 1}, api.CopyState{})
 		patiently(t, func(c *assert.CollectT) {
 			_, err := s.start(t.Context(), api.AdoptRequest{Spec: fleet.Spec{Name: "shop"}, Source: source})
-			require.Equal(c, want == "", err == nil, err)
 			require.Equal(c, want, fleet.ReasonOf(err))
 		})
 	}

@@ -123,7 +123,9 @@ func (a *Adopter) start(ctx context.Context, req api.AdoptRequest) (none rpc.Non
 		return none, fleet.Refuse(fleet.Invalid, "%s exists, and a cluster can be adopted only under a new name. "+
 			"It was cut over, but the etcd at %s is not seen to be fenced, and may have writes that %[1]s lacks", name, req.Source.Endpoints[0])
 	case c.UID == was.UID && slices.Contains(was.Source.Endpoints, req.Source.Endpoints[0]) && (id == 0 || id == was.OldID):
-		return none, nil
+		// The members that the cutover stopped look just like an etcd that was restored there and is down.
+		return none, fleet.Refuse(fleet.Mismatch, "%s was cut over already, so this has copied nothing. If an etcd has been restored at %s since, adopt that under a new name",
+			name, req.Source.Endpoints[0])
 	default:
 		return a.recall(ctx, c, req.Source, id)
 	}

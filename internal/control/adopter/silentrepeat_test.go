@@ -1,7 +1,6 @@
 package adopter
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 )
 
@@ -27,15 +25,10 @@ func TestAnEtcdThatCannotBeAskedIsNotTakenForFenced(t *testing.T) {
 			}()
 			source := adoption.Source{Endpoints: []string{fmt.Sprint(c.scheme, "://", l.Addr())}, User: c.user, Password: c.user}
 			s := startShop(t, adoption.Record{Stage: adoption.Adopted, Source: source, OldID: 1}, api.CopyState{})
-			var result error
-			patiently(t, func(c *assert.CollectT) {
-				if _, err := s.start(t.Context(), api.AdoptRequest{Spec: fleet.Spec{Name: "shop"}, Source: source}); err == nil {
-					result = errors.New("the start passes for a repeat")
-				} else {
-					assert.NotEmpty(c, fleet.ReasonOf(err), err) // a slow ledger is asked again
-				}
+			patiently(t, func(c *assert.CollectT) { // a slow ledger is asked again
+				_, err := s.start(t.Context(), api.AdoptRequest{Spec: fleet.Spec{Name: "shop"}, Source: source})
+				assert.ErrorContains(c, err, "copied nothing")
 			})
-			known.Bug{Name: "a-second-adoption-adopted-nothing", Symptom: "passes for a repeat"}.Always(t, result)
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,10 @@ import (
 
 // The goals of an AdoptSpec, besides Follow.
 const goalCutover, goalAbort = "Cutover", "Abort"
+
+// takenOverStage is shown by an object whose cluster had been adopted before the object was made. An etcd may have been
+// restored at the old address since. While it is down it looks like the one that was stopped, so the stage can't be Adopted.
+const takenOverStage adoption.Stage = "TakenOver"
 
 // followAdoptionEvery is how often an adoption's progress is read.
 const followAdoptionEvery = 2 * time.Second
@@ -49,7 +54,7 @@ func (c *EtcdCluster) stage() adoption.Stage { return adoption.Stage(c.Status.Ad
 
 // isAdopting stays true if the spec's adopt is taken out half way.
 func (c *EtcdCluster) isAdopting() bool {
-	return (c.Spec.Adopt != nil || c.hasAdoptionUnderWay()) && c.stage() != adoption.Adopted && c.stage() != inheritedStage
+	return (c.Spec.Adopt != nil || c.hasAdoptionUnderWay()) && !slices.Contains([]adoption.Stage{adoption.Adopted, takenOverStage, inheritedStage}, c.stage())
 }
 
 func (c *EtcdCluster) hasAdoptionUnderWay() bool {
@@ -134,12 +139,15 @@ func (s *ClusterStatus) show(a api.Adoption) {
 	}
 	shown.UID, shown.Stage, shown.Message = string(a.UID), string(a.Stage), string(a.Doing)
 	shown.Version, shown.Lag, shown.Revision = a.Version, int64(a.Lag), int64(a.Revision)
-	if a.Cause != nil {
+	switch {
+	case a.Stage == takenOverStage:
+		shown.Message = "nothing was copied, since the cluster had been adopted before this EtcdCluster was made. If an etcd has been restored at the old address since, adopt that under a new name"
+	case a.Cause != nil:
 		shown.Message = wordsOf(a.Cause)
-	} else if len(a.Unstopped) > 0 {
+	case len(a.Unstopped) > 0:
 		shown.Message = fmt.Sprintf("neither cluster takes writes until the old members at %s are seen to stop. If you know that they are off, set spec.adopt.confirmedStopped",
 			strings.Join(a.Unstopped, ", "))
-	} else if a.Problem != "" {
+	case a.Problem != "":
 		shown.Message = strings.TrimPrefix(shown.Message+": "+a.Problem, ": ")
 	}
 }

@@ -2,6 +2,7 @@ package kubernetes
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -187,6 +188,7 @@ func TestOnlyTheSameManifestTakesAnAdoptedClusterOver(t *testing.T) {
 		refusal *fleet.Refusal
 		taken   bool
 	}{
+		"the old address is silent":  {"http://192.0.2.1:2379", fleet.Refuse(fleet.Mismatch, "this has copied nothing"), true},
 		"after a rebuild":            {"http://192.0.2.1:2379", forgotten, true},
 		"from another address":       {"http://192.0.2.2:2379", forgotten, false},
 		"an etcd takes writes there": {"http://192.0.2.1:2379", unfenced, false},
@@ -198,7 +200,10 @@ func TestOnlyTheSameManifestTakesAnAdoptedClusterOver(t *testing.T) {
 		a.delete()
 		a.add(resourceOf("shop", map[string]any{"adopt": map[string]any{"from": []any{c.from}, "goal": goalCutover}}))
 		a.work()
-		require.Equal(t, c.taken, a.object().stage() == adoption.Adopted, name)
+		require.NotEqual(t, adoption.Adopted, a.object().stage(), "%s: nobody could check that", name)
+		require.Equal(t, c.taken, a.object().stage() == takenOverStage, name)
+		require.Equal(t, c.taken, strings.Contains(a.object().Status.Adoption.Message, "nothing was copied"), name)
+		require.Equal(t, c.taken, a.object().Status.UID == "uid-shop", name)
 		require.Equal(t, c.taken, a.object().Status.Adoption.Refusal == "", name)
 	}
 }
@@ -211,5 +216,6 @@ func TestAnAdoptedClusterIsTakenOverWithoutItsRetiredSecret(t *testing.T) {
 	a.delete()
 	a.add(resourceOf("shop", map[string]any{"adopt": map[string]any{"from": []any{"http://192.0.2.1:2379"}, "goal": goalCutover, "secretName": "retired"}}))
 	a.work()
-	require.Equal(t, adoption.Adopted, a.object().stage())
+	require.Equal(t, takenOverStage, a.object().stage())
+	require.NotEmpty(t, a.secret())
 }

@@ -202,7 +202,7 @@ func (c *Controller) checkOwn(ctx context.Context, cluster *EtcdCluster, spec fl
 	switch {
 	case own == "" && cluster.awaitsRestore():
 		return c.checkInheritance(ctx, spec)
-	case own == "" && cluster.Spec.Adopt == nil && cluster.stage() != adoption.Adopted:
+	case own == "" && cluster.Spec.Adopt == nil && cluster.stage() != adoption.Adopted && cluster.stage() != takenOverStage:
 		return nil
 	}
 	record, err := c.record(ctx, spec.Name)

@@ -126,7 +126,7 @@ func (c *Controller) startAdoption(ctx context.Context, cluster *EtcdCluster, wa
 	if err != nil {
 		return none, err
 	}
-	adopted := false // from this object's address
+	adopted := false // from this object's address, before this object could have any part in it
 	switch {
 	case was.UID == "" && cluster.ownUID() == "":
 		if inherited, err := c.isInherited(ctx, spec); err != nil {
@@ -146,12 +146,15 @@ func (c *Controller) startAdoption(ctx context.Context, cluster *EtcdCluster, wa
 		if record, err := c.record(ctx, spec.Name); record.UID != was.UID { // only that says which namespace began it
 			return none, cmp.Or[error](err, fleet.Refuse(fleet.Busy, "an adoption of this name is under way, and its copy has yet to be made"))
 		}
+	case was.Stage == adoption.Opening && cluster.holds(was):
+		return was, nil
 	case was.Stage == adoption.Adopted:
 		record, err := c.record(ctx, spec.Name)
 		if err != nil {
 			return none, err
 		}
-		if adopted = record.UID == was.UID && !record.Deleting && sameSource(record.Spec, spec); adopted && cluster.holds(was) {
+		adopted = record.UID == was.UID && !record.Deleting && (sameSource(record.Spec, spec) || slices.Contains(was.From, cluster.Spec.Adopt.From[0]))
+		if adopted && cluster.holds(was) {
 			return was, nil
 		}
 	}
@@ -161,8 +164,9 @@ func (c *Controller) startAdoption(ctx context.Context, cluster *EtcdCluster, wa
 	}
 	if err == nil {
 		_, err = access.ChangeIf(ctx, c.fleet, api.StartAdoption, api.AdoptRequest{Spec: spec, Source: source}, func() error { return c.checkUnchanged(ctx, cluster) })
-		if adopted && fleet.ReasonOf(err) == fleet.NotFound { // no etcd takes writes there, but the operators have lost the address with a ledger
-			return was, nil
+		// With NotFound the operators have lost the address with a ledger, and one of release 0.1 gives no refusal.
+		if reason := fleet.ReasonOf(err); adopted && (err == nil || reason == fleet.Mismatch || reason == fleet.NotFound) {
+			return api.Adoption{UID: was.UID, Stage: takenOverStage}, nil // no etcd was seen to take writes there
 		}
 	}
 	if err != nil {

@@ -25,7 +25,7 @@ func TestAnAdoptedObjectWithManyLabelsIsMadeAgainAfterARebuild(t *testing.T) {
 		a.respec(func(s *ClusterSpec) { s.Labels = labels })
 		a.delete()
 		a.add(resourceOf("shop", map[string]any{"labels": spec, "adopt": map[string]any{"from": []any{"http://192.0.2.1:2379"}, "goal": goalCutover}}))
-		if a.work(); a.object().stage() != adoption.Adopted {
+		if a.work(); a.object().stage() != takenOverStage {
 			return errors.New("it is refused as a new adoption")
 		}
 		return nil

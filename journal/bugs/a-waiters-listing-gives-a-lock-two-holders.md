@@ -1,6 +1,6 @@
 # A waiter's listing gives a lock two holders
 
-**Found by** the design of [the fix for etcd's own recipes](a-waiters-read-gave-a-lock-two-holders.md). It is open.
+**Found by** the design of [the fix for etcd's own recipes](a-waiters-read-gave-a-lock-two-holders.md). It is a stated limit.
 
 **How it shows.** A holder and a waiter have each put a key under a prefix, and an override loses both. The waiter lists the prefix, finds no key that is older than its own, and takes the lock.
 

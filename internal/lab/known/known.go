@@ -1,4 +1,4 @@
-// Package known marks the tests that show an open bug or a limit. docs/reference/known-issues.md lists the bugs, and docs/concepts/promises.md the limits.
+// Package known marks the tests that show an open bug or a limit. docs/reference/known-issues.md lists the bugs, and docs/reference/limits.md the limits.
 package known
 
 import "strings"

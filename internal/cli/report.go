@@ -65,7 +65,7 @@ func showOutages(w io.Writer, outages []review.Outage) {
 		fmt.Fprintln(w, "No outage is on record.")
 		return
 	}
-	var ongoing, overridden int
+	var ongoing, overridden, undated int
 	var longest time.Duration
 	table := newColumns(w, "CLUSTER", "DOWN AT", "DOWNTIME", "GENERATION", "PATH", "SOURCE", "LOSS", "APPROVED BY")
 	for _, o := range outages {
@@ -73,9 +73,12 @@ func showOutages(w io.Writer, outages []review.Outage) {
 		if !o.DownAt.IsZero() {
 			at = timestamp(o.DownAt)
 		}
+		if o.StartUnknown {
+			undated, at, downtime = undated+1, at+"?", "unknown"
+		}
 		if o.Ongoing {
 			ongoing, downtime, loss = ongoing+1, "still down", "-"
-		} else if !o.UpAt.IsZero() {
+		} else if !o.UpAt.IsZero() && !o.StartUnknown {
 			longest, downtime = max(longest, o.UpAt.Sub(o.DownAt)), rounded(o.UpAt.Sub(o.DownAt))
 		}
 		if given := o.Override; given != nil {
@@ -95,6 +98,9 @@ func showOutages(w io.Writer, outages []review.Outage) {
 		fmt.Fprintf(w, " The longest that is over took %s.", rounded(longest))
 	}
 	fmt.Fprintln(w)
+	if undated > 0 {
+		fmt.Fprintln(w, "A time with a question mark is a guess, since no operator heard when most of that cluster's members stopped. That outage may have been much longer.")
+	}
 }
 
 func auditCommand(g *globals) *cobra.Command {

@@ -23,6 +23,8 @@ type Outage struct {
 	UpAt    time.Time `json:"upAt,omitzero"`
 	Seconds float64   `json:"seconds,omitempty"`
 	Ongoing bool      `json:"ongoing"`
+	// StartUnknown is set if no operator heard when most of the members stopped. DownAt is then a guess, and Seconds is zero.
+	StartUnknown bool `json:"startUnknown,omitempty"`
 	// Path is how the last generation came about, and Testified are the logs that it rests on.
 	Path      fleet.Path `json:"path,omitempty"`
 	Testified []string   `json:"testified,omitempty"`
@@ -50,7 +52,10 @@ func Outages(h api.History) []Outage {
 			continue
 		}
 		o := since(c.Case.Opened)
-		o.DownAt = cmp.Or(o.DownAt, c.DownSince, c.At)
+		if o.DownAt.IsZero() { // release 0.1 left the date out after a rebuild of the ledger
+			undated := c.DownSince.IsZero() && c.Override != nil && !c.Override.Restore
+			o.DownAt, o.StartUnknown = cmp.Or(c.DownSince, c.At), c.StartUnknown || undated
+		}
 		if record.Lapsed.Has(c.Generation) {
 			continue
 		}
@@ -62,16 +67,22 @@ func Outages(h api.History) []Outage {
 		o.Path, o.Testified = c.Path(), Testified(c)
 		for _, opened := range record.Openings {
 			if opened.Generation == c.Generation {
-				o.UpAt, o.Seconds = opened.At, opened.At.Sub(o.DownAt).Seconds()
+				o.UpAt = opened.At
 			}
 		}
 	}
 	if record.Opened != 0 && (record.Phase != fleet.Open || record.Blocked != nil || record.Dispute != "" || !record.DownSince.IsZero()) && (len(outages) == 0 || outages[len(outages)-1].From <= record.Opened) {
-		o := since(record.Opened)
-		o.DownAt = cmp.Or(o.DownAt, record.DownSince)
+		if o := since(record.Opened); o.DownAt.IsZero() {
+			o.DownAt, o.StartUnknown = record.DownSince, record.StartUnknown
+		}
 	}
 	for _, timed := range record.Outages {
 		outages = merge(outages, record.Spec.Name, timed)
+	}
+	for i, o := range outages {
+		if !o.UpAt.IsZero() && !o.StartUnknown {
+			outages[i].Seconds = o.UpAt.Sub(o.DownAt).Seconds()
+		}
 	}
 	return outages
 }
@@ -99,15 +110,14 @@ func merge(outages []Outage, name fleet.ClusterName, timed fleet.Outage) []Outag
 		i = len(outages)
 	}
 	if i == len(outages) || outages[i].Ongoing || outages[i].DownAt.After(timed.To) {
-		outages = slices.Insert(outages, i, Outage{Cluster: name, From: timed.Generation, To: timed.Generation, DownAt: timed.From})
+		outages = slices.Insert(outages, i, Outage{Cluster: name, From: timed.Generation, To: timed.Generation, DownAt: timed.From, StartUnknown: timed.StartUnknown})
 	}
 	o := &outages[i]
 	if timed.From.Before(o.DownAt) {
-		o.DownAt = timed.From
+		o.DownAt, o.StartUnknown = timed.From, timed.StartUnknown
 	}
 	if timed.To.After(o.UpAt) {
 		o.UpAt = timed.To
 	}
-	o.Seconds = o.UpAt.Sub(o.DownAt).Seconds()
 	return outages
 }

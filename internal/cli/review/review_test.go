@@ -161,3 +161,20 @@ func TestWhatTheAgentsTimedWidensAnOutageOrIsOneOfItsOwn(t *testing.T) {
 	require.InDelta(t, 270, outages[0].Seconds, 0)
 	require.Equal(t, Outage{Cluster: "a", From: 2, To: 2, DownAt: noon.Add(time.Minute), UpAt: noon.Add(2 * time.Minute), Seconds: 60}, outages[1])
 }
+
+func TestAnOutageWhoseStartNobodyHeardHasNoLength(t *testing.T) {
+	decided := time.Unix(1e9, 0)
+	for name, c := range map[string]fleet.Certificate{
+		"a guess":        {DownSince: decided, StartUnknown: true},
+		"of release 0.1": {Override: new(fleet.Override)},
+	} {
+		c.Generation, c.At, c.Case.Opened = 2, decided, 1
+		h := api.History{Certificates: []fleet.Certificate{c}}
+		h.Record.Generation = 2
+		h.Record.Open(decided.Add(time.Second))
+		outages := Outages(h)
+		require.Len(t, outages, 1, name)
+		require.True(t, outages[0].StartUnknown, name)
+		require.Zero(t, outages[0].Seconds, name)
+	}
+}

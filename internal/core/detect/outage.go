@@ -11,12 +11,16 @@ import (
 func Outage(c fleet.Cluster, now time.Time, sight Sight) fleet.Span {
 	spans := make([]fleet.Span, 0, len(c.Members))
 	var found []time.Time
+	unheard := 0
 	heard, sawBeginning, firstServed := false, false, now.UTC()
 	for _, m := range c.Members {
 		if m.Role != fleet.Voter {
 			continue
 		}
 		seen := sight(m.Machine, m.Volume)
+		if !seen.Serving && seen.OutFrom == 0 && seen.OutTo == 0 {
+			unheard++
+		}
 		span := fleet.Span{From: seen.OutFrom.Time(), To: seen.OutTo.Time()}
 		if seen.State >= Suspect && seen.Serving {
 			span = fleet.Span{From: now.Add(seen.Outlived - seen.Age).UTC()}
@@ -39,5 +43,7 @@ func Outage(c fleet.Cluster, now time.Time, sight Sight) fleet.Span {
 	if common.To.IsZero() && !c.DownSince.IsZero() && heard && !sawBeginning {
 		return fleet.Span{To: firstServed}
 	}
+	// Voters of which nothing is known could have served without the others, if they are a majority.
+	common.StartUnknown = common.To.IsZero() && c.Opened != 0 && unheard >= fleet.Majority(len(spans)+len(found))
 	return common
 }

@@ -57,3 +57,27 @@ func TestOnlyTrueOutagesGoOnRecord(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutagesStartIsUnknownIfMostVotersWereNeverHeard(t *testing.T) {
+	survivor := Sighting{Known: true, VolumeHint: message.VolumeHint{OutFrom: message.StampOf(time.Unix(100, 0))}}
+	dead := Sighting{Standing: Standing{State: Suspect, Age: 200 * time.Second}, VolumeHint: message.VolumeHint{Serving: true}}
+	for name, trial := range map[string]struct {
+		voters  []Sighting
+		unknown bool
+	}{
+		"the operator heard them die": {[]Sighting{survivor, dead, dead}, false},
+		"it missed only one":          {[]Sighting{survivor, dead, {}}, false},
+		"it started afterwards":       {[]Sighting{survivor, {}, {}}, true},
+		"and none is left":            {[]Sighting{{}, {}, {}}, true},
+	} {
+		var c fleet.Cluster
+		c.Opened = 1
+		seen := map[fleet.VolumeID]Sighting{}
+		for i, voter := range trial.voters {
+			id := fleet.NewVolumeID("shop", uint32(i+1))
+			c.Members, seen[id] = append(c.Members, fleet.Member{Volume: id, Role: fleet.Voter}), voter
+		}
+		span := Outage(c, time.Unix(300, 0), func(_ fleet.MachineID, id fleet.VolumeID) Sighting { return seen[id] })
+		require.Equal(t, trial.unknown, span.StartUnknown, name)
+	}
+}

@@ -84,6 +84,8 @@ type Certificate struct {
 	By         OperatorID  `json:"by"`
 	// DownSince is when the operator first saw no quorum.
 	DownSince time.Time `json:"downSince,omitzero"`
+	// StartUnknown is set if that is only a guess, as in Span.
+	StartUnknown bool `json:"startUnknown,omitzero"`
 	// Rules is the version of the rules that it was judged by. The first, which 2d3517c had, is stored as zero.
 	Rules int `json:"rules,omitempty"`
 	// Case is everything that the verdict was reached from, so that it can be reached again.

@@ -140,6 +140,8 @@ type Status struct {
 	// DownSince is when the quorum was first missed, if the cluster has since been blocked or closed, or is paused.
 	// In a dispute it is when the cluster stopped answering.
 	DownSince time.Time `json:"downSince,omitzero"`
+	// StartUnknown is set if DownSince is only a guess, as in Span.
+	StartUnknown bool `json:"startUnknown,omitzero"`
 	// Outages are the last few times that no member served.
 	Outages []Outage `json:"outages,omitempty"`
 }

@@ -1,6 +1,9 @@
 package fleet
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"slices"
+)
 
 // This file is the only one that knows how earlier releases stored a record. All other code works with today's fields.
 //
@@ -23,11 +26,16 @@ func (v Version) Form(value any) any {
 }
 
 func (c Cluster) oldForm() Cluster {
+	c.StartUnknown, c.Outages = false, slices.Clone(c.Outages)
+	for i := range c.Outages {
+		c.Outages[i].StartUnknown = false
+	}
 	c.Partial = nil // no such deletion is accepted until the version is raised
 	return c
 }
 
 func (c Certificate) oldForm() Certificate {
+	c.StartUnknown = false
 	return c
 }
 

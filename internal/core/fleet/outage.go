@@ -18,11 +18,15 @@ const (
 type Span struct {
 	From time.Time `json:"from,omitzero"`
 	To   time.Time `json:"to,omitzero"`
+	// StartUnknown is set if most of a cluster's voters may have stopped at any time, since nothing was heard of them.
+	// From is then only a guess.
+	StartUnknown bool `json:"startUnknown,omitzero"`
 }
 
-// Began dates an outage that was noticed at some time. The span may show that it began earlier.
+// Began dates an outage that was noticed at some time. The span may show that it began earlier. That time is zero
+// if no operator has timed the outage, as for a cluster that is held, and the span then stands alone.
 func (s Span) Began(noticed time.Time) time.Time {
-	if s.To.IsZero() && !s.From.IsZero() && s.From.Before(noticed) {
+	if s.To.IsZero() && !s.From.IsZero() && (noticed.IsZero() || s.From.Before(noticed)) {
 		return s.From
 	}
 	return noticed
@@ -88,8 +92,8 @@ func (c *Cluster) NoteOutage(s Span) {
 // EndOutage notes that the open generation is not down. The operators' date stands in for a beginning that no agent saw.
 func (c *Cluster) EndOutage(s Span) {
 	if s.From.IsZero() {
-		s.From = c.DownSince
+		s.From, s.StartUnknown = c.DownSince, c.StartUnknown
 	}
 	c.NoteOutage(s)
-	c.DownSince = time.Time{}
+	c.DownSince, c.StartUnknown = time.Time{}, false
 }

@@ -69,7 +69,7 @@ func (c *Cluster) Lapse() {
 func (c *Cluster) Open(now time.Time) {
 	c.Phase, c.Opened = Open, c.Generation
 	c.NoteOpening(now)
-	c.Recovery, c.DownSince = Recovery{}, time.Time{}
+	c.Recovery, c.DownSince, c.StartUnknown = Recovery{}, time.Time{}, false
 	for i := range c.Members {
 		c.Members[i].Findings = Findings{}
 	}

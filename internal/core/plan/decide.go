@@ -84,6 +84,14 @@ func (p *planner) coming(verdict evidence.Verdict) []fleet.Member {
 
 func (p *planner) noteDown() { p.startTimer(Condition{timer: down}) }
 
+// startUnknown goes by what was known when the outage was first dated.
+func (p *planner) startUnknown() bool {
+	if p.Cluster.DownSince.IsZero() {
+		return p.Outage.StartUnknown
+	}
+	return p.Cluster.StartUnknown
+}
+
 func (p *planner) bytesOf(origin fleet.Origin) int64 {
 	if origin.FromArchive() {
 		return p.Archive.Bytes
@@ -102,7 +110,7 @@ func (p *planner) decide(c fleet.Case, origin fleet.Origin, why string, override
 	facts := p.facts(p.resting)
 	d := facts.Begin(&p.next, recovery.Choice{
 		Case: c, Origin: origin, Why: why, Override: override, Bytes: p.bytesOf(origin), At: p.Now, By: p.Operator,
-		DownSince: cmp.Or(p.Cluster.DownSince, p.Outage.Began(p.before[Condition{timer: down}])),
+		DownSince: cmp.Or(p.Cluster.DownSince, p.Outage.Began(p.before[Condition{timer: down}])), StartUnknown: p.startUnknown(),
 	})
 	if p.Cluster.Opened == 0 {
 		p.recruitFirst()

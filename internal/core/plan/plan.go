@@ -85,7 +85,8 @@ func next(o Observation, memory Memory) Decision {
 		p.next.DownSince = o.Outage.Began(since)
 	}
 	p.next.NoteOutage(o.Outage)
-	if !reflect.DeepEqual(p.next, o.Cluster) {
+	p.next.StartUnknown = !p.next.DownSince.IsZero() && p.startUnknown()
+	if !reflect.DeepEqual(p.next, p.Cluster) {
 		p.out.Record = &p.next
 	}
 	return p.out

@@ -17,9 +17,10 @@ type Choice struct {
 	Override *fleet.Override
 	// Bytes is the size of the source's database.
 	Bytes int64
-	// At, By and DownSince are as in fleet.Certificate.
+	// At, By, DownSince and StartUnknown are as in fleet.Certificate.
 	At, DownSince time.Time
 	By            fleet.OperatorID
+	StartUnknown  bool
 }
 
 // Decision is a generation that Begin has put on a record, and that Certify has yet to complete.
@@ -76,7 +77,7 @@ func (f Facts) Certify(next *fleet.Cluster, d Decision) fleet.Certificate {
 	f.sortMirrors(next, d.Override != nil)
 	noteBaseless(next)
 	cert := fleet.Certificate{
-		Rules: evidence.Rules, Cluster: old.Spec.Name, Generation: next.Generation, At: d.At, By: d.By, DownSince: d.DownSince,
+		Rules: evidence.Rules, Cluster: old.Spec.Name, Generation: next.Generation, At: d.At, By: d.By, DownSince: d.DownSince, StartUnknown: d.StartUnknown,
 		Case: withoutHints(d.Case), Origin: origin, Why: d.Why, Override: d.Override,
 	}
 	next.Losses = old.Losses.After(cert, d.setAside...)

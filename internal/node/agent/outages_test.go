@@ -14,7 +14,7 @@ import (
 )
 
 // recordsOutages plays each voter's story to an agent's timing, and has an operator look once at the end. A letter is
-// a second: in "s" the member serves, in "." it doesn't, in "x" its agent is down, and in "X" its machine is.
+// a second: in "s" the member serves, in "." it doesn't, in "l" it is a learner, in "x" its agent is down, and in "X" its machine is.
 func recordsOutages(t *testing.T, want int, stories ...string) error {
 	var c fleet.Cluster
 	began, seen := time.Unix(1e9, 0), map[fleet.VolumeID]detect.Sighting{}
@@ -29,6 +29,8 @@ func recordsOutages(t *testing.T, want int, stories ...string) error {
 				s.see(1, well, well, now)
 			case '.':
 				s.see(1, well, message.MemberState{}, now)
+			case 'l':
+				s.see(1, well, message.MemberState{Leader: 2, Leased: true, Membership: fleet.Membership{{ID: 1, Learner: true}}}, now)
 			case 'x', 'X':
 				s, file = service{adopted: letter == 'x'}, &servedFile{path: file.path}
 				s.recall(file.load()[id])
@@ -76,4 +78,12 @@ func TestAgentsThatRestartBesideServingMembersMakeNoOutage(t *testing.T) {
 	require.NoError(t, recordsOutages(t, 0, away, "ssssssssssssssXs", restarts), "nor does a quick restart of a machine")
 	require.NoError(t, recordsOutages(t, 0, unwatched, unwatched, unwatched))
 	require.NoError(t, recordsOutages(t, 1, away, away, unwatched), "an agent that was away hides nothing")
+}
+
+// Two members rejoined after a recovery, and a new one then replaced the survivor that had served all along.
+func TestVotersThatJoinedLaterMakeNoOutage(t *testing.T) {
+	const rejoined, added = "ss..........llssssssssssssssssssss", "...............llsssssssssssssssss"
+	require.NoError(t, recordsOutages(t, 0, rejoined, rejoined, added))
+	const andOut = "ss..........llssss............ssss"
+	require.NoError(t, recordsOutages(t, 1, andOut, andOut, andOut))
 }

@@ -3,7 +3,7 @@
 import { address, byId, clock, dated, duration, el, number, show, table } from './page.js';
 
 const row = (o) => [
-  el('a', { href: address(o.cluster) }, o.cluster), clock(o.downAt), o.ongoing ? 'still down' : duration(1000 * (o.seconds ?? 0)),
+  el('a', { href: address(o.cluster) }, o.cluster), clock(o.downAt), o.ongoing ? 'still down' : o.startUnknown ? 'unknown' : duration(1000 * (o.seconds ?? 0)),
   o.override ? el('span', { class: 'problem' }, `after revision ${o.override.block.guaranteedRevision}, approved by ${o.override.by}`) : o.ongoing ? '-' : 'none',
 ];
 

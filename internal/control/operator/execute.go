@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
@@ -112,25 +110,4 @@ func (o *Operator) holdWhileCopying(ctx context.Context, learner reconcile.HoldW
 			cancel()
 		}
 	})
-}
-
-// hashes has the voters hash their keys at one revision.
-func (o *Operator) hashes(ctx context.Context, c fleet.Cluster, request plan.CompareRequest) (*plan.Comparison, error) {
-	defer o.crew.noteCompared(c.UID, time.Now())
-	replies := make([]message.HashReply, len(request.Members))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, m := range request.Members {
-		group.Go(func() (err error) {
-			replies[i], err = api.Hash.Call(ctx, o.Members, m.Address.Control, api.HashRequest{Identity: c.Identity(m), Revision: request.Revision})
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	found := plan.Comparison{}
-	for i, m := range request.Members {
-		found[m.ID] = replies[i]
-	}
-	return &found, nil
 }

@@ -114,7 +114,7 @@ type State struct {
 	Proposal *Proposal `json:"proposal,omitempty"`
 	// Override is a data-loss override that has not been carried out yet.
 	Override *Override `json:"override,omitempty"`
-	// Verified are the members whose hashes were last found equal.
+	// Verified are the members whose hashes were last found equal, and that had read and checked all of their rows.
 	Verified []MemberID `json:"verified,omitempty"`
 	// Dispute says how copies that are each sound were found to differ. No member answers clients, and
 	// none is replaced, until a person names the one to keep.

@@ -111,7 +111,17 @@ type HashReply struct {
 	Hash      uint32         `json:"hash"`
 	Revision  fleet.Revision `json:"revision"`
 	Compacted fleet.Revision `json:"compacted"`
+	// Scrubbed is the lineup for which the member has read every row from its disk and found it sound, or zero.
+	Scrubbed Lineup `json:"scrubbed,omitzero"`
 }
+
+// Comparable reports whether two hashes are of the same revisions.
+func (h HashReply) Comparable(other HashReply) bool {
+	return h.Revision == other.Revision && h.Compacted == other.Compacted
+}
+
+// Like reports whether two replies show the same keys.
+func (h HashReply) Like(other HashReply) bool { return h.Comparable(other) && h.Hash == other.Hash }
 
 // Serving reports whether the member with this ID is a voter with a leader and a lease, and has been compared.
 func (s MemberState) Serving(self fleet.MemberID) bool {

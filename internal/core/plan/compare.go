@@ -2,6 +2,8 @@ package plan
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"requorum/internal/core/admission"
@@ -13,10 +15,24 @@ import (
 type CompareRequest struct {
 	Members  []fleet.Member
 	Revision fleet.Revision
+	// Lineup is what their scrubs are for.
+	Lineup message.Lineup
+	// BySums has them sum their rows' checksums, and scrub in the background. Otherwise they read all rows before they
+	// answer, which is all that members of release 0.1 can do. The two kinds of hash are not comparable.
+	BySums bool
 }
 
 // Comparison is the answer of every member that was asked.
 type Comparison map[fleet.MemberID]message.HashReply
+
+// Retry returns the revision at which to ask again, if a compaction has made some replies incomparable.
+func (c Comparison) Retry() (at fleet.Revision, needed bool) {
+	replies := slices.Collect(maps.Values(c))
+	for _, reply := range replies {
+		at, needed = max(at, reply.Revision), needed || !reply.Comparable(replies[0])
+	}
+	return at, needed
+}
 
 // compare asks for the voters' hashes. Until they come the cluster is not verified, so a check that
 // can't run is tried again, and nothing is deleted on the strength of an older one.
@@ -26,6 +42,7 @@ func (p *planner) compare() {
 		return
 	}
 	request := CompareRequest{Members: voters, Revision: p.Volumes[voters[0].Volume].Member.Revision}
+	request.Lineup, request.BySums = message.LineupOf(p.next), p.Policy.Version >= fleet.Version02
 	for _, m := range voters {
 		request.Revision = min(request.Revision, p.Volumes[m.Volume].Member.Revision)
 	}
@@ -45,7 +62,7 @@ func (p *planner) judgeCopies(found Comparison) {
 	alike := map[uint32][]string{}
 	for _, m := range compared {
 		reply := found[m.ID]
-		if reply.Revision != first.Revision || reply.Compacted != first.Compacted {
+		if !reply.Comparable(first) {
 			return
 		}
 		if alike[reply.Hash] == nil {
@@ -56,7 +73,10 @@ func (p *planner) judgeCopies(found Comparison) {
 	p.next.Verified = nil
 	if len(hashes) == 1 {
 		for _, m := range compared {
-			p.next.Verified = append(p.next.Verified, m.ID)
+			// Equal checksums in memory prove nothing about the bytes on a disk (rule 18).
+			if found[m.ID].Scrubbed == message.LineupOf(p.next) {
+				p.next.Verified = append(p.next.Verified, m.ID)
+			}
 		}
 		return
 	}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -13,10 +14,11 @@ import (
 	"requorum/internal/core/scheduling"
 )
 
-// hash gives the planner one comparison, of the first few members.
+// hash gives the planner one comparison, of the first few members. Each has been scrubbed, unless its reply names another lineup.
 func (s *scene) hash(replies ...message.HashReply) {
 	s.Comparison = &Comparison{}
 	for i, reply := range replies {
+		reply.Scrubbed = cmp.Or(reply.Scrubbed, message.LineupOf(s.Cluster))
 		(*s.Comparison)[s.member(i+1).ID] = reply
 	}
 	s.next()
@@ -30,10 +32,14 @@ func TestACheckThatCouldNotRunHasNotPassed(t *testing.T) {
 	require.Equal(t, []string{"compare c.1 on m1"}, s.after(time.Hour), "no answer came")
 
 	s.Chores.Compare = false
+	beforeRecovery, beforeRepair := message.LineupOf(s.Cluster), message.LineupOf(healthy(5).Cluster)
+	beforeRecovery.Generation--
 	for name, replies := range map[string][]message.HashReply{
-		"a voter was not asked":  {{}, {}},
-		"at different revisions": {{}, {}, {Revision: 1}},
-		"compacted differently":  {{}, {}, {Compacted: 1}},
+		"a voter was not asked":        {{}, {}},
+		"at different revisions":       {{}, {}, {Revision: 1}},
+		"compacted differently":        {{}, {}, {Compacted: 1}},
+		"scrubbed before the recovery": {{}, {}, {Scrubbed: beforeRecovery}},
+		"scrubbed beside other voters": {{}, {}, {Scrubbed: beforeRepair}},
 	} {
 		s.hash(replies...)
 		require.Empty(t, s.next(), name)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 )
 
@@ -17,7 +18,7 @@ func (r *Reconciler) compare(j *job, hash func(Call[Reply]) Effect) {
 			return
 		}
 		r.emit(hash(call(r, &j.calls, limitOf(j.step), func(again Reply, err error) {
-			if err == nil && !maps.Equal(*first.Comparison, *again.Comparison) {
+			if err == nil && !maps.EqualFunc(*first.Comparison, *again.Comparison, message.HashReply.Like) {
 				err = fleet.Refuse(fleet.Unchecked, "the hashes were %v, and then %v", *first.Comparison, *again.Comparison)
 			}
 			r.take(j, again, err)
@@ -26,5 +27,5 @@ func (r *Reconciler) compare(j *job, hash func(Call[Reply]) Effect) {
 }
 
 func alike(hashes plan.Comparison) bool {
-	return len(slices.Compact(slices.Collect(maps.Values(hashes)))) <= 1
+	return len(slices.CompactFunc(slices.Collect(maps.Values(hashes)), message.HashReply.Like)) <= 1
 }

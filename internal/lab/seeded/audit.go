@@ -350,6 +350,8 @@ func (w *world) deleting(c fleet.Cluster, v fleet.VolumeID, seenBlank, seenOwn b
 	}
 	if !c.HasRetired(v) || !c.Deleting && (c.Phase != fleet.Open || voters < c.Spec.Members) {
 		w.breach("no volume is deleted early", "%s is to be deleted from %s", v, describe(c))
+	} else if !c.Deleting {
+		w.destroyingSpare(c, v)
 	}
 }
 

@@ -55,6 +55,7 @@ type process struct {
 	uncompared, cameDiverged bool
 	mark                     *entry
 
+	scrub   scrub
 	floor   fleet.Floor
 	promise fleet.Promise
 	gate    gate.Gate

@@ -40,6 +40,7 @@ type Result struct {
 
 // world is all the state of one run.
 type world struct {
+	seed uint64
 	clock
 	rand   *rand.Rand
 	trace  io.Writer
@@ -94,7 +95,7 @@ func Run(seed uint64, trace io.Writer) Result { return play(seed, trace, (*world
 
 // play runs a world in which the script decides what goes wrong.
 func play(seed uint64, trace io.Writer, script func(*world)) (result Result) {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0x5eed)), trace: trace, blows: blows, result: Result{Counts: map[string]int{}}}
+	w := &world{seed: seed, rand: rand.New(rand.NewPCG(seed, 0x5eed)), trace: trace, blows: blows, result: Result{Counts: map[string]int{}}}
 	defer func() {
 		if r := recover(); r != nil {
 			w.breach("no panic", "%v\n%s", r, debug.Stack())
@@ -118,6 +119,7 @@ func (w *world) build() {
 	w.history.init()
 	w.truth = truth{
 		tips: map[fleet.Generation]*entry{}, givenUp: map[fleet.VolumeID]fleet.Generation{}, sealed: map[fleet.VolumeID]fleet.Generation{}, lastAsked: map[fleet.Generation]time.Duration{},
+		scrubbed: map[scrubbed]bool{},
 		released: map[fleet.MirrorID]bool{}, discarded: map[fleet.MirrorID]bool{}, mirrored: map[fleet.MirrorID]mirrored{}, carried: map[fleet.Generation]fleet.MemberID{},
 	}
 	w.ledger = ledger{record: fleet.NewCluster(uid, fleet.Spec{Name: "c", Members: w.mix.members}), floors: fleet.Floors{}}

@@ -116,7 +116,7 @@ func (o *operator) hashes(c fleet.Cluster, request plan.CompareRequest) (reconci
 		for e.parent != nil && e.parent.revision >= request.Revision {
 			e = e.parent
 		}
-		found[m.ID] = message.HashReply{Hash: uint32(e.number) | map[bool]uint32{true: 1 << 31}[member.files.diverged], Revision: request.Revision}
+		found[m.ID] = message.HashReply{Hash: uint32(e.number) | map[bool]uint32{true: 1 << 31}[member.files.diverged], Revision: request.Revision, Scrubbed: member.scrubFor(request.Lineup)}
 	}
 	return reconcile.Reply{Comparison: &found}, nil
 }

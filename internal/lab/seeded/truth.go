@@ -38,6 +38,7 @@ type truth struct {
 	missed    missed
 	// released has each mirror that ever was.
 	released map[fleet.MirrorID]bool
+	scrubbed map[scrubbed]bool
 	// discarded has each mirror whose destruction was ever ordered.
 	discarded map[fleet.MirrorID]bool
 	// acknowledged has each write that a client was told of.

@@ -56,6 +56,9 @@ func split(row []byte) (f rowFields) {
 	return f
 }
 
+// KeyOfRow returns the tenant's key in a row of the key bucket, as a part of that row.
+func KeyOfRow(row []byte) []byte { return split(row).key }
+
 func (f rowFields) withoutValue(revision []byte) indexRow {
 	both := slices.Concat(revision, f.before, f.after)
 	return indexRow{both[:len(revision):len(revision)], both[len(revision):], split(both[len(revision):]).key}

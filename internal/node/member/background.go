@@ -11,7 +11,9 @@ import (
 const (
 	// In bytes a second, work that can wait reads the disk at quietRate at most, which is under a cloud disk's cap.
 	// It goes at besideCopyRate, even from memory, while its machine sends or receives a copy.
-	quietRate, besideCopyRate = 80 << 20, 8 << 20
+	quietRate, besideCopyRate = 110 << 20, 8 << 20
+	// A read counts as leastRead bytes or more, which keeps such work to 2,400 of a cloud disk's 3,000 requests a second.
+	leastRead = 48 << 10
 	// mostUnpaid is more than the kernel reads ahead. The process has other readers, whose bytes must not add up.
 	mostUnpaid = 16 << 20
 )
@@ -19,13 +21,13 @@ const (
 // background paces one pass over the database that no client waits for.
 type background struct {
 	turns string
-	// passed counts the bytes since the last rest. read is what the process had read from disks by then.
-	passed, read, unpaid int64
-	rested               time.Time
+	// passed counts the bytes since the last rest. counted is what the process had read from disks by then.
+	passed, counted, unpaid int64
+	rested                  time.Time
 }
 
 func (m *member) background() *background {
-	return &background{turns: m.turnsDir(), read: bytesRead(), rested: time.Now()}
+	return &background{turns: m.turnsDir(), counted: bytesRead(), rested: time.Now()}
 }
 
 func bytesRead() int64 {
@@ -41,12 +43,30 @@ func (b *background) pass(bytes int) {
 		return
 	}
 	read := bytesRead()
-	unpaid := min(b.unpaid+read-b.read, mostUnpaid)
+	unpaid := min(b.unpaid+read-b.counted, mostUnpaid)
 	fromDisk := min(unpaid, b.passed)
+	b.rest(fromDisk)
+	b.counted, b.unpaid = read, unpaid-fromDisk
+}
+
+// read is told of each read that bypasses the page cache, and sleeps if they go too fast.
+func (b *background) read(bytes int) {
+	if b.passed += int64(max(bytes, leastRead)); b.passed >= partBytes {
+		b.rest(b.passed)
+	}
+}
+
+// rest waits until the bytes that have passed are due. fromDisk are those of them that were not in memory.
+func (b *background) rest(fromDisk int64) {
 	due := time.Duration(fromDisk) * time.Second / quietRate
 	if b.turns != "" && turns.AnyTaken(b.turns) {
 		due = time.Duration(b.passed) * time.Second / besideCopyRate
 	}
-	time.Sleep(min(due, longestRest) - time.Since(b.rested))
-	*b = background{turns: b.turns, read: read, unpaid: unpaid - fromDisk, rested: time.Now()}
+	// A sleep that lasts too long is made good at the next rest, but no more than that.
+	due = min(due, longestRest)
+	if b.rested = b.rested.Add(due); time.Since(b.rested) > due {
+		b.rested = time.Now()
+	}
+	time.Sleep(time.Until(b.rested))
+	b.passed = 0
 }

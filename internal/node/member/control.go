@@ -54,6 +54,7 @@ func (m *member) controlCalls() http.Handler {
 	api.Defragment.Handle(mux, m.defragment)
 	mux.Handle("GET /metrics", metricsHandler())
 	api.Hash.Handle(mux, m.hash)
+	api.SumRows.Handle(mux, m.sumRows)
 	api.HandleNews(mux, m.readiness, func() bool { return m.isBooted() && m.node.leads() }, m.lostAddresses, m.gate.Changed)
 	api.AskToRedial.Handle(mux, m.askToRedial)
 	api.InviteToRedial.Handle(mux, m.inviteToRedial)
@@ -154,14 +155,21 @@ func (m *member) follow(ctx context.Context, id fleet.Identity, w http.ResponseW
 	return nil
 }
 
-func (m *member) hash(ctx context.Context, req api.HashRequest) (message.HashReply, error) {
-	if err := m.expectBooted(req.Identity); err != nil {
-		return message.HashReply{}, err
+func (m *member) awaitRevision(ctx context.Context, id fleet.Identity, revision fleet.Revision) error {
+	if err := m.expectBooted(id); err != nil {
+		return err
 	}
-	waiting, cancel := context.WithTimeout(ctx, hashWait)
+	ctx, cancel := context.WithTimeout(ctx, hashWait)
 	defer cancel()
-	if pace.Poll(waiting, func() (bool, error) { return m.node.KV().Rev() >= int64(req.Revision), nil }) != nil {
-		return message.HashReply{}, fleet.Refuse(fleet.Behind, "the member has not reached revision %d", req.Revision)
+	if pace.Poll(ctx, func() (bool, error) { return m.node.KV().Rev() >= int64(revision), nil }) != nil {
+		return fleet.Refuse(fleet.Behind, "the member has not reached revision %d", revision)
+	}
+	return nil
+}
+
+func (m *member) hash(ctx context.Context, req api.HashRequest) (message.HashReply, error) {
+	if err := m.awaitRevision(ctx, req.Identity, req.Revision); err != nil {
+		return message.HashReply{}, err
 	}
 	defer threads.Toil(1)()
 	paced := m.background()
@@ -170,5 +178,5 @@ func (m *member) hash(ctx context.Context, req api.HashRequest) (message.HashRep
 		return reply, err
 	}
 	// Old volumes are deleted on the strength of this, so the copy proves all of its rows.
-	return reply, m.node.sums.Backend().ScrubAtPace(ctx, paced.pass, nil)
+	return reply, m.node.sums.Backend().ScrubAtPace(ctx, paced.read, nil)
 }

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/lab/known"
 	"requorum/internal/node/fatal"
 	"requorum/internal/wire/api"
@@ -84,6 +85,7 @@ func TestASoundIndexPassesWhateverOneRevisionDidToAKey(t *testing.T) {
 		eventually(t, func() error { // a compaction whose call timed out may still overtake it
 			return errOf(api.Hash.Call(c.context(), c.operator, p.Address.Control, api.HashRequest{Identity: p.Identity}))
 		})
+		p.awaitScrub(message.Lineup{Generation: 1, Voters: uint64(revision)})
 		_, _ = client.Compact(c.context(), revision+2) // the hash must pass either way
 	}
 }

@@ -79,6 +79,7 @@ type member struct {
 	growth    growth
 	replies   *replies
 	filling   filling
+	scrubs    scrubs
 	// refused is the api.Uptime at which it last refused a snapshot.
 	refused atomic.Int64
 }

@@ -24,6 +24,8 @@ const (
 	Out Way = "copy-out"
 	// Within is the copy that a defragmentation makes.
 	Within Way = "defragment"
+	// Scrub is a member's reading of its whole database.
+	Scrub Way = "scrub"
 )
 
 // For returns the turns of the small copies that go this way, or those of the large ones.

@@ -29,7 +29,9 @@ var (
 	ListKeys = rpc.New[fleet.Identity, KeySum]("member/keys", pki.Admin)
 	// ShowKey reads one key of a barred member. The reply is nil if it has none such.
 	ShowKey = rpc.New[KeyRequest, *KeyValue]("member/key", pki.Admin)
-	// Hash hashes the keys at a revision; at the current one if that is zero.
+	// SumRows is how an operator compares copies, once the fleet's version is 0.2.
+	SumRows = rpc.New[message.SumRequest, message.HashReply]("member/sum-rows", pki.Operator, pki.Admin)
+	// Hash reads and hashes the keys at a revision; at the current one if that is zero. It then scrubs the database.
 	Hash = rpc.New[HashRequest, message.HashReply]("member/hash", pki.Operator, pki.Admin)
 	// Ready is the load balancer's probe.
 	Ready = rpc.New[ReadyRequest, bool]("member/ready", pki.Platform)

@@ -1,0 +1,173 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"hash/maphash"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/pace"
+	"requorum/internal/node/sums"
+	"requorum/internal/node/threads"
+	"requorum/internal/node/turns"
+)
+
+// Copies are compared by the checksums in their members' memory, which says nothing of the bytes on their disks. A scrub
+// reads those. Spare volumes and mirrors are destroyed only after both (rule 18). A comparison takes milliseconds and a
+// scrub minutes, so the member scrubs by itself when it is asked to, and says at a later comparison that it has done so.
+
+const (
+	// scrubLife is how long a scrub counts. It outlasts the wait for the other voters' scrubs, and ends before the routine comparison.
+	scrubLife = 3 * time.Hour
+	// A comparison waits briefScrub for the scrub of a database of up to smallDatabase, so that most need only one.
+	briefScrub, smallDatabase = 2 * time.Second, 64 << 20
+	// scrubPoll is how often a scrub looks whether its machine's turn is free.
+	scrubPoll = 100 * time.Millisecond
+)
+
+// scrub is one reading of the whole database.
+type scrub struct {
+	lineup message.Lineup
+	// db is replaced by the install of a snapshot.
+	db     *sums.Backend
+	cancel context.CancelFunc
+	// passed is closed if every row was sound. ended is set before that.
+	passed chan struct{}
+	ended  time.Time
+}
+
+func (s *scrub) hasPassed() bool {
+	select {
+	case <-s.passed:
+		return true
+	default:
+		return false
+	}
+}
+
+// scrubs has a member's latest scrub.
+type scrubs struct {
+	mu     sync.Mutex
+	latest *scrub
+}
+
+// scrubFor returns the scrub for a lineup, and begins one if there is none that still counts.
+func (m *member) scrubFor(lineup message.Lineup) *scrub {
+	m.scrubs.mu.Lock()
+	defer m.scrubs.mu.Unlock()
+	db := m.node.sums.Backend()
+	if s := m.scrubs.latest; s != nil {
+		if s.lineup == lineup && s.db == db && (!s.hasPassed() || time.Since(s.ended) < scrubLife) {
+			return s
+		}
+		s.cancel()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &scrub{lineup: lineup, db: db, cancel: cancel, passed: make(chan struct{})}
+	m.scrubs.latest = s
+	go func() {
+		if m.scrubInTurn(ctx, db) == nil { // damage ends the process
+			s.ended = time.Now()
+			close(s.passed)
+		}
+	}()
+	return s
+}
+
+// scrubInTurn waits until no other member on the machine scrubs. It fails only if ctx ends.
+func (m *member) scrubInTurn(ctx context.Context, db *sums.Backend) error {
+	turn, taken := m.tryTurn(turns.Scrub, false)
+	for ; !taken; turn, taken = m.tryTurn(turns.Scrub, false) {
+		if !pace.Sleep(ctx, scrubPoll) {
+			return ctx.Err()
+		}
+	}
+	defer turn.End()
+	defer endTurnIfHung(turn, db.Size())()
+	defer threads.Toil(1)()
+	began, rows := time.Now(), rowNames{seed: maphash.MakeSeed(), through: m.node.KV().Rev()}
+	if err := db.ScrubAtPace(ctx, m.background().read, rows.add); err != nil {
+		return err
+	}
+	if !rows.haveAllOf(m.node.KV()) && m.node.sums.Backend() == db { // last, since an install changes the index
+		m.node.failIndex(rows.through)
+	}
+	slog.Info("scrubbed the database", "bytes", db.Size(), "took", time.Since(began))
+	return nil
+}
+
+// endTurnIfHung lets the machine's other members scrub if this one's volume hangs. It returns what calls that off.
+func endTurnIfHung(turn turns.Turn, bytes int64) (stop func() bool) {
+	return time.AfterFunc(copySilence+2*time.Duration(bytes/besideCopyRate)*time.Second, turn.End).Stop
+}
+
+// rowNames has a hash of the key and the revision of each row that a scrub has read, to check the index by.
+type rowNames struct {
+	seed   maphash.Seed
+	hashes []uint64
+	// through is a revision that was applied before the scrub began.
+	through int64
+}
+
+func (r *rowNames) hash(key []byte, at mvcc.Revision) uint64 {
+	return maphash.Bytes(r.seed, key) ^ maphash.Comparable(r.seed, at)
+}
+
+func (r *rowNames) add(revision, value []byte) {
+	if _, _, err := sums.ParseRevision(revision); err == nil { // or else the scrub is about to fail
+		r.hashes = append(r.hashes, r.hash(etcdhooks.KeyOfRow(value), mvcc.BytesToRev(revision)))
+	}
+}
+
+// haveAllOf reports whether the index has its keys in order, and leads from each to a row of that key. It passes
+// over the rows that came after the scrub began. Any other that is current now was there, whatever has been compacted since.
+func (r *rowNames) haveAllOf(kv mvcc.WatchableKV) bool {
+	slices.Sort(r.hashes)
+	var last []byte
+	for key, row := range etcdhooks.LiveKeys(kv, kv.Rev()) {
+		_, found := slices.BinarySearch(r.hashes, r.hash(key, row))
+		if !found && row.Main <= r.through || last != nil && slices.Compare(key, last) <= 0 {
+			return false
+		}
+		last = key
+	}
+	return true
+}
+
+// sumRows answers a comparison.
+func (m *member) sumRows(ctx context.Context, req message.SumRequest) (reply message.HashReply, _ error) {
+	if err := m.awaitRevision(ctx, req.Identity, req.Revision); err != nil {
+		return reply, err
+	}
+	s := m.scrubFor(req.Lineup)
+	if s.db.Size() <= smallDatabase {
+		select {
+		case <-s.passed:
+		case <-time.After(briefScrub):
+		case <-ctx.Done():
+		}
+	}
+	err := pace.Poll(ctx, func() (bool, error) {
+		reply.Revision = req.Revision
+		if kv := m.node.KV(); int64(req.Revision) < kv.FirstRev() {
+			reply.Revision = fleet.Revision(kv.Rev())
+		}
+		sum := m.keysOnceSwept(reply.Revision)
+		if sum != nil { // or else another compaction has just come
+			reply.Hash, reply.Compacted = uint32(sum.Sum>>32^sum.Sum), sum.Compacted
+		}
+		return sum != nil, nil
+	})
+	if s.hasPassed() && s.db == m.node.sums.Backend() {
+		reply.Scrubbed = s.lineup
+	}
+	return reply, cmp.Or(err, m.expect(req.Identity))
+}

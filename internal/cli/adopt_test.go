@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -29,6 +30,10 @@ func TestOnlyASettingThatARepeatGivesMustBeTheCopys(t *testing.T) {
 
 // The operators show an adoption's cause only to an admin.
 func TestAdoptStatusAsksWithTheMostPrivilege(t *testing.T) {
+	bubble.Run(t, testAdoptStatusAsksWithTheMostPrivilege)
+}
+
+func testAdoptStatusAsksWithTheMostPrivilege(t *testing.T) {
 	o := newOnCall(t)
 	api.ListAdoptions.Handle(o.Mux, func(ctx context.Context, _ []fleet.ClusterName) ([]api.Adoption, error) {
 		return []api.Adoption{{Name: "shop", From: []string{"old"}, Cause: fleet.Refuse(fleet.Diverged, "told to %s", rpc.Caller(ctx).Role)}}, nil

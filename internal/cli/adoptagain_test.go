@@ -10,12 +10,16 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
 
 func TestAStartAfterTheCutoverSaysThatItCopiedNothing(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAStartAfterTheCutoverSaysThatItCopiedNothing)
+}
+
+func testAStartAfterTheCutoverSaysThatItCopiedNothing(t *testing.T) {
 	const from = "http://192.0.2.1:2379"
 	at := func(uid fleet.ClusterUID, stage adoption.Stage) *api.Adoption {
 		return &api.Adoption{Name: "shop", UID: uid, From: []string{from}, Stage: stage, Revision: 7}

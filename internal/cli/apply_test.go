@@ -7,9 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 )
 
 func TestApplyIgnoresNothingSilently(t *testing.T) {
+	bubble.Run(t, testApplyIgnoresNothingSilently)
+}
+
+func testApplyIgnoresNothingSilently(t *testing.T) {
 	o := newOnCall(t)
 	apply := func(code int, text string, flags ...string) string {
 		return o.run(code, append([]string{"apply", "-f", o.file(text)}, flags...)...)
@@ -29,6 +34,10 @@ func TestApplyIgnoresNothingSilently(t *testing.T) {
 }
 
 func TestASettingThatAFileLeavesOutStaysAsItIs(t *testing.T) {
+	bubble.Run(t, testASettingThatAFileLeavesOutStaysAsItIs)
+}
+
+func testASettingThatAFileLeavesOutStaysAsItIs(t *testing.T) {
 	o := newOnCall(t)
 	const clusters = "clusters: [{name: billing}]"
 	policy := func(text string) fleet.Policy {

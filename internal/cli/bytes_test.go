@@ -14,6 +14,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/room"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 )
 
@@ -37,6 +38,10 @@ func (o onCall) applyText(code int, text string) string {
 }
 
 func TestWhatCannotFitIsRefusedAndSaysByHowMuch(t *testing.T) {
+	bubble.Run(t, testWhatCannotFitIsRefusedAndSaysByHowMuch)
+}
+
+func testWhatCannotFitIsRefusedAndSaysByHowMuch(t *testing.T) {
 	o := withFree(t, 3<<30, 8<<30)
 	const lack = "each new member of billing needs 8.1 GiB of disk, and too few machines have that. The next best can spare 1.0 GiB, which is 7.1 GiB too little"
 	require.Contains(t, o.applyText(3, "clusters: [{name: billing, members: 5}]"), lack)
@@ -48,12 +53,20 @@ func TestWhatCannotFitIsRefusedAndSaysByHowMuch(t *testing.T) {
 }
 
 func TestQuotasReserveNothing(t *testing.T) {
+	bubble.Run(t, testQuotasReserveNothing)
+}
+
+func testQuotasReserveNothing(t *testing.T) {
 	o := withFree(t, 1<<30, 200<<20)
 	o.applyText(0, "clusters: [{name: billing}, {name: shop, count: 30, quota: 64GiB}]")
 	require.Contains(t, o.applyText(3, "clusters: [{name: shop, count: 100}]"), "that needs 3.5 GiB of memory, and the machines can spare 2.1 GiB, which is 1.5 GiB too little")
 }
 
 func TestARestoreThatOneMachinesDiskFailsGoesToAnother(t *testing.T) {
+	bubble.Run(t, testARestoreThatOneMachinesDiskFailsGoesToAnother)
+}
+
+func testARestoreThatOneMachinesDiskFailsGoesToAnother(t *testing.T) {
 	o, agents := newOnCall(t), http.NewServeMux()
 	var asked atomic.Int32
 	api.LookVolume.Handle(agents, func(context.Context, message.VolumeRef) (none message.VolumeState, _ error) { return none, nil })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -16,7 +17,7 @@ import (
 
 func TestACommandThatRunsOnOrFailsRenewsItsCertificate(t *testing.T) {
 	for _, command := range [][]string{{"console"}, {"status", "--watch"}, {"explain", "absent"}} {
-		t.Run(command[0], func(t *testing.T) {
+		t.Run(command[0], bubble.Subtest(func(t *testing.T) {
 			o := newOnCall(t)
 			api.SignCertificate.Handle(o.Mux, func(ctx context.Context, req api.SignRequest) (pki.Signed, error) {
 				return o.Authority.Renew(req.PublicKey, rpc.CallerCertificate(ctx))
@@ -40,6 +41,6 @@ func TestACommandThatRunsOnOrFailsRenewsItsCertificate(t *testing.T) {
 				}
 			}
 			t.Fatal("every certificate ran out")
-		})
+		}))
 	}
 }

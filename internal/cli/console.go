@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 )
 
 func init() { register(consoleCommand) }
@@ -30,7 +30,7 @@ func consoleCommand(g *globals) *cobra.Command {
 		Example: "  requorum console\n  ssh -L 8400:127.0.0.1:8400 bastion requorum console --port 8400",
 		Args:    cobra.NoArgs,
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
-			listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+			listener, err := kernel.Listen(fmt.Sprintf("127.0.0.1:%d", port))
 			if err != nil {
 				return err
 			}

@@ -9,10 +9,15 @@ import (
 	"requorum/internal/cli/review"
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/access"
 )
 
 func TestTheConsoleKeepsNoHealthyClusterAsDown(t *testing.T) {
+	bubble.Run(t, testTheConsoleKeepsNoHealthyClusterAsDown)
+}
+
+func testTheConsoleKeepsNoHealthyClusterAsDown(t *testing.T) {
 	bed, yesterday := admintest.Start(t), time.Now().Add(-24*time.Hour)
 	shop := admintest.Blocked("shop", fleet.OutOfReach, "z0r0m0", "z0r1m0", "z1r0m0")
 	shop.Record.NoteOutage(fleet.Span{From: yesterday, To: yesterday.Add(time.Minute)})

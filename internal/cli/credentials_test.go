@@ -14,8 +14,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -28,6 +30,10 @@ func (o onCall) revoke(who string) {
 }
 
 func TestARevokedPersonGetsNoCredentials(t *testing.T) {
+	bubble.Run(t, testARevokedPersonGetsNoCredentials)
+}
+
+func testARevokedPersonGetsNoCredentials(t *testing.T) {
 	o, out := newOnCall(t), t.TempDir()
 	o.revoke("admin/eve")
 	require.Contains(t, o.run(exitRefused, "credentials", "Eve", "--role", "admin", "--authority", o.AuthorityDir, "--out", out), "admin/Eve was revoked")
@@ -35,6 +41,10 @@ func TestARevokedPersonGetsNoCredentials(t *testing.T) {
 }
 
 func TestCredentialsSayWhetherTheyEndInAYear(t *testing.T) {
+	bubble.Run(t, testCredentialsSayWhetherTheyEndInAYear)
+}
+
+func testCredentialsSayWhetherTheyEndInAYear(t *testing.T) {
 	o := newOnCall(t)
 	said := func(role string) string {
 		return o.run(0, "credentials", "sam", "--role", role, "--authority", o.AuthorityDir, "--out", t.TempDir())
@@ -45,8 +55,12 @@ func TestCredentialsSayWhetherTheyEndInAYear(t *testing.T) {
 }
 
 func TestARevokedPersonIsNotToldThatTheLedgerIsDown(t *testing.T) {
+	bubble.Run(t, testARevokedPersonIsNotToldThatTheLedgerIsDown)
+}
+
+func testARevokedPersonIsNotToldThatTheLedgerIsDown(t *testing.T) {
 	o, dir := newOnCall(t), t.TempDir()
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := kernel.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	replica := o.Credentials(pki.Operator, "op1")
 	replica.TurnAway(pki.Revoked{"admin/eve"})

@@ -7,11 +7,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/lab/bubble"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/pki"
 )
 
 func TestJoiningAgainKeepsWhatIsLeftOut(t *testing.T) {
+	bubble.Run(t, testJoiningAgainKeepsWhatIsLeftOut)
+}
+
+func testJoiningAgainKeepsWhatIsLeftOut(t *testing.T) {
 	o := newOnCall(t)
 	hosts.Enrol.Handle(o.Mux, func(_ context.Context, e hosts.Enrolment) (out hosts.Enrolled, err error) {
 		out.Signed, err = o.Authority.Sign(e.PublicKey, pki.Identity{Role: pki.Agent, Name: "any"})

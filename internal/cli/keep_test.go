@@ -8,9 +8,14 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 )
 
 func TestOnlyARunningCopyThatHasCaughtUpIsKeptWithoutAcceptingLoss(t *testing.T) {
+	bubble.Run(t, testOnlyARunningCopyThatHasCaughtUpIsKeptWithoutAcceptingLoss)
+}
+
+func testOnlyARunningCopyThatHasCaughtUpIsKeptWithoutAcceptingLoss(t *testing.T) {
 	o, look := newOnCall(t), admintest.Healthy("split", "z0r0m0", "z1r0m0", "z2r0m0")
 	look.Summary.State, look.Record.Dispute, look.Volumes = message.Disputed, "its copies differ", []message.VolumeLine{
 		{Volume: "split.1", Disputed: &message.DisputedCopy{Whole: true}}, {Volume: "split.2", Disputed: &message.DisputedCopy{}}, {Volume: "split.3"},

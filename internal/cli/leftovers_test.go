@@ -14,11 +14,16 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 )
 
 func TestADeletionNamesTheArchiveThatItLeaves(t *testing.T) {
+	bubble.Run(t, testADeletionNamesTheArchiveThatItLeaves)
+}
+
+func testADeletionNamesTheArchiveThatItLeaves(t *testing.T) {
 	o := newOnCall(t)
 	uid := o.Record("billing").UID
 	segment := backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now()}
@@ -30,6 +35,10 @@ func TestADeletionNamesTheArchiveThatItLeaves(t *testing.T) {
 }
 
 func TestAPausedClusterIsNotRestoredInPlace(t *testing.T) {
+	bubble.Run(t, testAPausedClusterIsNotRestoredInPlace)
+}
+
+func testAPausedClusterIsNotRestoredInPlace(t *testing.T) {
 	o := newOnCall(t)
 	for _, what := range []string{"billing", "--fleet"} {
 		o.run(0, "pause", what, "--for", "1h", "--reason", "work")
@@ -40,6 +49,10 @@ func TestAPausedClusterIsNotRestoredInPlace(t *testing.T) {
 }
 
 func TestAReplacementWithNowhereToGoIsRefused(t *testing.T) {
+	bubble.Run(t, testAReplacementWithNowhereToGoIsRefused)
+}
+
+func testAReplacementWithNowhereToGoIsRefused(t *testing.T) {
 	o := newOnCall(t)
 	fill := func(volumes int) {
 		o.See(func(view *api.Overview) {
@@ -58,6 +71,10 @@ func TestAReplacementWithNowhereToGoIsRefused(t *testing.T) {
 }
 
 func TestARestoreInPlaceWithNoRoomIsRefused(t *testing.T) {
+	bubble.Run(t, testARestoreInPlaceWithNoRoomIsRefused)
+}
+
+func testARestoreInPlaceWithNoRoomIsRefused(t *testing.T) {
 	o := newOnCall(t)
 	o.See(func(view *api.Overview) {
 		for i := range len(view.Machines) - 2 {
@@ -68,6 +85,10 @@ func TestARestoreInPlaceWithNoRoomIsRefused(t *testing.T) {
 }
 
 func TestAnEncryptedBackupIsImportedWithTheStoresKey(t *testing.T) {
+	bubble.Run(t, testAnEncryptedBackupIsImportedWithTheStoresKey)
+}
+
+func testAnEncryptedBackupIsImportedWithTheStoresKey(t *testing.T) {
 	o, dir, keyFile := newOnCall(t), t.TempDir(), filepath.Join(t.TempDir(), "key")
 	key, err := age.GenerateX25519Identity()
 	require.NoError(t, err)
@@ -82,6 +103,10 @@ func TestAnEncryptedBackupIsImportedWithTheStoresKey(t *testing.T) {
 }
 
 func TestTheSnapshotOfARestoreUnderWayIsNotErased(t *testing.T) {
+	bubble.Run(t, testTheSnapshotOfARestoreUnderWayIsNotErased)
+}
+
+func testTheSnapshotOfARestoreUnderWayIsNotErased(t *testing.T) {
 	o, snapshot := newOnCall(t), &fleet.Backup{}
 	for name, change := range map[fleet.ClusterName]func(*fleet.Cluster){
 		"accepted": func(c *fleet.Cluster) {
@@ -112,6 +137,10 @@ func TestADeletionDoesNotAdviseWhatARestoreGaveUp(t *testing.T) {
 }
 
 func TestADeletionOffersNoSnapshotThatANamesakeImported(t *testing.T) {
+	bubble.Run(t, testADeletionOffersNoSnapshotThatANamesakeImported)
+}
+
+func testADeletionOffersNoSnapshotThatANamesakeImported(t *testing.T) {
 	o, dir := newOnCall(t), t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "requorum-store.txt"), nil, 0o600))
 	o.run(0, "import", "first", stoppedMember(t), "--wait", "0", "--backup-url", dir)

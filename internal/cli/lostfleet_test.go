@@ -10,11 +10,16 @@ import (
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/pki"
 )
 
 func TestALostFleetsClientsAreLetInOnlyIfItListedThoseThatItRevoked(t *testing.T) {
+	bubble.Run(t, testALostFleetsClientsAreLetInOnlyIfItListedThoseThatItRevoked)
+}
+
+func testALostFleetsClientsAreLetInOnlyIfItListedThoseThatItRevoked(t *testing.T) {
 	o, dir := onCall{admintest.Start(t), t}, t.TempDir()
 	lost, err := pki.CreateAuthority(dir)
 	require.NoError(t, err)
@@ -26,6 +31,10 @@ func TestALostFleetsClientsAreLetInOnlyIfItListedThoseThatItRevoked(t *testing.T
 
 // A rebuilt ledger knows such a deletion from the machines alone, and has no revision for it.
 func TestADeletionThatOnlyTheLedgerKnowsFreesTheName(t *testing.T) {
+	bubble.Run(t, testADeletionThatOnlyTheLedgerKnowsFreesTheName)
+}
+
+func testADeletionThatOnlyTheLedgerKnowsFreesTheName(t *testing.T) {
 	o, c := onCall{admintest.Start(t), t}, backup.Cluster{Name: "shop", UID: "u"}
 	require.NoError(t, o.Backups.PutSegment(t.Context(), c, &backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now()}, backup.Contents{}))
 	apply := []string{"apply", "--dry-run", "-f", o.file("clusters: [{name: shop}]")}
@@ -38,6 +47,10 @@ func TestADeletionThatOnlyTheLedgerKnowsFreesTheName(t *testing.T) {
 
 // The ledger has no note of the deletion, as after a rebuild.
 func TestADeclinedClusterStaysDeclinedWithoutTheLedger(t *testing.T) {
+	bubble.Run(t, testADeclinedClusterStaysDeclinedWithoutTheLedger)
+}
+
+func testADeclinedClusterStaysDeclinedWithoutTheLedger(t *testing.T) {
 	o, c := onCall{admintest.Start(t), t}, backup.Cluster{Name: "shop", UID: "u"}
 	require.NoError(t, o.Backups.PutSegment(t.Context(), c, &backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now()}, backup.Contents{}))
 	apply := []string{"apply", "--dry-run", "-f", o.file("clusters: [{name: shop}]")}
@@ -60,6 +73,10 @@ func (o onCall) deletedAfterARestore(seed string) fleet.Cluster {
 }
 
 func TestDeletingWhatTheLastReleaseRestoredFreesNoOriginalsName(t *testing.T) {
+	bubble.Run(t, testDeletingWhatTheLastReleaseRestoredFreesNoOriginalsName)
+}
+
+func testDeletingWhatTheLastReleaseRestoredFreesNoOriginalsName(t *testing.T) {
 	o := onCall{admintest.Start(t), t}
 	require.NoError(t, o.Backups.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: "u"}, &backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now()}, backup.Contents{}))
 	restored := o.deletedAfterARestore("shop/imported/gone")
@@ -77,6 +94,10 @@ func TestDeletingWhatTheLastReleaseRestoredFreesNoOriginalsName(t *testing.T) {
 }
 
 func TestARehearsalUnderTheLastReleaseFreesNoNameThatWasWrittenLater(t *testing.T) {
+	bubble.Run(t, testARehearsalUnderTheLastReleaseFreesNoNameThatWasWrittenLater)
+}
+
+func testARehearsalUnderTheLastReleaseFreesNoNameThatWasWrittenLater(t *testing.T) {
 	o := onCall{admintest.Start(t), t}
 	rehearsed := o.deletedAfterARestore("shop/imported/gone")
 	record, err := o.Store.Put(t.Context(), ledger.Record{Cluster: fleet.NewCluster(rehearsed.UID, rehearsed.Spec)}, nil)
@@ -88,6 +109,10 @@ func TestARehearsalUnderTheLastReleaseFreesNoNameThatWasWrittenLater(t *testing.
 }
 
 func TestALostClusterThatLeftOnlyItsRecordIsNotOpenedEmpty(t *testing.T) {
+	bubble.Run(t, testALostClusterThatLeftOnlyItsRecordIsNotOpenedEmpty)
+}
+
+func testALostClusterThatLeftOnlyItsRecordIsNotOpenedEmpty(t *testing.T) {
 	o, lost := onCall{admintest.Start(t), t}, admintest.Healthy("shop", "a", "b", "c").Record
 	require.NoError(t, o.Backups.PutRecordCopy(t.Context(), fleet.RecordCopy{Fleet: "lost", Version: 9, Record: lost}))
 	apply := []string{"apply", "--dry-run", "-f", o.file("clusters: [{name: shop}]")}
@@ -100,6 +125,10 @@ func TestALostClusterThatLeftOnlyItsRecordIsNotOpenedEmpty(t *testing.T) {
 }
 
 func TestALostFleetsAuthorityLeavesNoNewFieldInTheLedger(t *testing.T) {
+	bubble.Run(t, testALostFleetsAuthorityLeavesNoNewFieldInTheLedger)
+}
+
+func testALostFleetsAuthorityLeavesNoNewFieldInTheLedger(t *testing.T) {
 	o, dir := onCall{admintest.Start(t), t}, t.TempDir()
 	lost, err := pki.CreateAuthority(dir)
 	require.NoError(t, err)
@@ -111,6 +140,10 @@ func TestALostFleetsAuthorityLeavesNoNewFieldInTheLedger(t *testing.T) {
 }
 
 func TestARestoreSaysIfTheStoreLacksTheSettings(t *testing.T) {
+	bubble.Run(t, testARestoreSaysIfTheStoreLacksTheSettings)
+}
+
+func testARestoreSaysIfTheStoreLacksTheSettings(t *testing.T) {
 	o := onCall{admintest.Start(t), t}
 	require.NoError(t, o.Backups.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: "u"}, &backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now()}, backup.Contents{}))
 	o.Find(message.Assessment{Summary: message.Summary{Name: "shop"}, Record: fleet.Inherit("u", fleet.Spec{Name: "shop", Members: 3}, 5, fleet.LeaseBound{})})

@@ -9,10 +9,15 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 )
 
 func TestANameThatALostFleetDeletedDoesNotGoBackInRevision(t *testing.T) {
+	bubble.Run(t, testANameThatALostFleetDeletedDoesNotGoBackInRevision)
+}
+
+func testANameThatALostFleetDeletedDoesNotGoBackInRevision(t *testing.T) {
 	o, gone := onCall{admintest.Start(t), t}, admintest.Healthy("shop", "a", "b", "c").Record
 	gone.Deleting, gone.History = true, 5e9
 	require.NoError(t, o.Backups.PutDeletion(t.Context(), fleet.RecordCopy{Fleet: "lost", Version: 9, Record: gone}))
@@ -23,6 +28,10 @@ func TestANameThatALostFleetDeletedDoesNotGoBackInRevision(t *testing.T) {
 }
 
 func TestRestoringAllAgainWaitsForARestoreOnRecord(t *testing.T) {
+	bubble.Run(t, testRestoringAllAgainWaitsForARestoreOnRecord)
+}
+
+func testRestoringAllAgainWaitsForARestoreOnRecord(t *testing.T) {
 	o, lost, end := onCall{admintest.Start(t), t}, backup.Cluster{Name: "shop", UID: "u"}, fleet.Position{Term: 2, Index: 9}
 	require.NoError(t, o.Backups.PutSegment(t.Context(), lost, &backup.Segment{Last: end, Revision: 5, At: time.Now()}, backup.Contents{}))
 	require.NoError(t, o.Backups.NoteSuccession(t.Context(), lost, end, "next"))

@@ -12,11 +12,16 @@ import (
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
 
 func TestARestoreThatAnotherOvertookIsRefused(t *testing.T) {
+	bubble.Run(t, testARestoreThatAnotherOvertookIsRefused)
+}
+
+func testARestoreThatAnotherOvertookIsRefused(t *testing.T) {
 	o, agents := newOnCall(t), http.NewServeMux()
 	api.LookVolume.Handle(agents, func(context.Context, message.VolumeRef) (none message.VolumeState, _ error) { return none, nil })
 	api.Reconstruct.Handle(agents, func(ctx context.Context, req message.ReconstructRequest) (fleet.Backup, error) {
@@ -38,6 +43,10 @@ func TestARestoreThatAnotherOvertookIsRefused(t *testing.T) {
 }
 
 func TestADrainedMachineThatKeepsAMirrorIsNotShownAsEmpty(t *testing.T) {
+	bubble.Run(t, testADrainedMachineThatKeepsAMirrorIsNotShownAsEmpty)
+}
+
+func testADrainedMachineThatKeepsAMirrorIsNotShownAsEmpty(t *testing.T) {
 	o := onCall{admintest.Start(t), t}
 	look := admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0")
 	look.Record.Mirrors = []fleet.Mirror{{ID: "kept", Of: fleet.Identity{Volume: "billing.7"}, Keeper: "z0r0m1", State: fleet.InForce, Keep: true}}
@@ -48,6 +57,10 @@ func TestADrainedMachineThatKeepsAMirrorIsNotShownAsEmpty(t *testing.T) {
 }
 
 func TestAnOverrideNamesAVolumeThatWasRolledBack(t *testing.T) {
+	bubble.Run(t, testAnOverrideNamesAVolumeThatWasRolledBack)
+}
+
+func testAnOverrideNamesAVolumeThatWasRolledBack(t *testing.T) {
 	o := onCall{admintest.Start(t), t}
 	look := admintest.Blocked("shop", fleet.OutOfReach, "z0r0m0", "z0r1m0", "z1r0m0")
 	look.Block.LostEntries, look.Block.LostRevisions = 0, 0
@@ -59,6 +72,10 @@ func TestAnOverrideNamesAVolumeThatWasRolledBack(t *testing.T) {
 }
 
 func TestARestoreThatAnotherReplacedFails(t *testing.T) {
+	bubble.Run(t, testARestoreThatAnotherReplacedFails)
+}
+
+func testARestoreThatAnotherReplacedFails(t *testing.T) {
 	restore := func(g, opened fleet.Generation, key string) fleet.Certificate {
 		to := &fleet.Backup{Key: key}
 		return fleet.Certificate{

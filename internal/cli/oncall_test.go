@@ -17,6 +17,7 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
@@ -61,6 +62,10 @@ func (o onCall) file(text string) string {
 }
 
 func TestStatusLeadsToTheNextCommand(t *testing.T) {
+	bubble.Run(t, testStatusLeadsToTheNextCommand)
+}
+
+func testStatusLeadsToTheNextCommand(t *testing.T) {
 	o := newOnCall(t)
 	screen := o.run(0, "status")
 	t.Log("\n" + screen + o.run(0, "explain", "shop-2") + o.run(0, "plan", "shop-2"))
@@ -74,12 +79,20 @@ func TestStatusLeadsToTheNextCommand(t *testing.T) {
 }
 
 func TestStatusSaysWhenNoOperatorCanWork(t *testing.T) {
+	bubble.Run(t, testStatusSaysWhenNoOperatorCanWork)
+}
+
+func testStatusSaysWhenNoOperatorCanWork(t *testing.T) {
 	o := newOnCall(t)
 	o.See(func(view *api.Overview) { view.Operators = nil })
 	require.Regexp(t, `(?s)NO OPERATOR IS WORKING.*requorum ledger status.*Limited by +no operator is able to work`, o.run(1, "status"))
 }
 
 func TestWatchGoesOnWhileNoOperatorAnswers(t *testing.T) {
+	bubble.Run(t, testWatchGoesOnWhileNoOperatorAnswers)
+}
+
+func testWatchGoesOnWhileNoOperatorAnswers(t *testing.T) {
 	o := newOnCall(t)
 	require.NoError(t, access.Write(o.Dir, []string{"127.0.0.1:0"}, o.Authority, "sam"))
 	require.Contains(t, o.run(1, "status"), "Try: requorum sim ps")
@@ -100,6 +113,10 @@ type writerFunc func()
 func (f writerFunc) Write(p []byte) (int, error) { f(); return len(p), nil }
 
 func TestFromAPlanToAnOverride(t *testing.T) {
+	bubble.Run(t, testFromAPlanToAnOverride)
+}
+
+func testFromAPlanToAnOverride(t *testing.T) {
 	o := newOnCall(t)
 	require.Equal(t, "[]\n", o.run(0, "overrides", "-o", "json"))
 	var plan map[string]any
@@ -124,6 +141,10 @@ func TestFromAPlanToAnOverride(t *testing.T) {
 }
 
 func TestAnOverrideNamesThePauseThatHoldsIt(t *testing.T) {
+	bubble.Run(t, testAnOverrideNamesThePauseThatHoldsIt)
+}
+
+func testAnOverrideNamesThePauseThatHoldsIt(t *testing.T) {
 	o := newOnCall(t)
 	override := []string{"override", "shop-2", "--plan", "p-shop-2", "--accept-data-loss", "--reason", "fire"}
 	require.NotContains(t, o.run(0, override...), "paused")
@@ -135,6 +156,10 @@ func TestAnOverrideNamesThePauseThatHoldsIt(t *testing.T) {
 }
 
 func TestAPlanPromisesNoRecoveryThatWaitingCannotBring(t *testing.T) {
+	bubble.Run(t, testAPlanPromisesNoRecoveryThatWaitingCannotBring)
+}
+
+func testAPlanPromisesNoRecoveryThatWaitingCannotBring(t *testing.T) {
 	o := newOnCall(t)
 	require.Contains(t, o.run(0, "plan", "shop-2"), "recovers by itself when enough")
 	hopeless := admintest.Blocked("shop-2", fleet.Empty, "z0r0m0", "z0r1m1", "z1r0m0")
@@ -158,6 +183,10 @@ func TestAPlanComparesTheSurvivorWithTheBackup(t *testing.T) {
 }
 
 func TestOverridesFromAReviewedFile(t *testing.T) {
+	bubble.Run(t, testOverridesFromAReviewedFile)
+}
+
+func testOverridesFromAReviewedFile(t *testing.T) {
 	o := newOnCall(t)
 	plans := o.run(0, "plan", "--blocked")
 	override := func(code int, text string) string {
@@ -188,6 +217,10 @@ func TestEnvSurvivesAShellWhateverTheDirectoryIsCalled(t *testing.T) {
 }
 
 func TestPauseResumeAndPrioritize(t *testing.T) {
+	bubble.Run(t, testPauseResumeAndPrioritize)
+}
+
+func testPauseResumeAndPrioritize(t *testing.T) {
 	o := newOnCall(t)
 	o.run(2, "pause", "--reason", "which?")
 	o.run(2, "pause", "billing", "--fleet", "--reason", "both?")
@@ -209,6 +242,10 @@ func TestPauseResumeAndPrioritize(t *testing.T) {
 }
 
 func TestApplyDeleteAndDrain(t *testing.T) {
+	bubble.Run(t, testApplyDeleteAndDrain)
+}
+
+func testApplyDeleteAndDrain(t *testing.T) {
 	o := newOnCall(t)
 	file := o.file("clusters:\n  - {name: billing, members: 5}\n  - {name: new, members: 3}\n")
 	var applied api.Applied
@@ -243,6 +280,10 @@ func TestApplyDeleteAndDrain(t *testing.T) {
 }
 
 func TestNamedCredentials(t *testing.T) {
+	bubble.Run(t, testNamedCredentials)
+}
+
+func testNamedCredentials(t *testing.T) {
 	o := newOnCall(t)
 	person := func(name, role string) onCall {
 		theirs := *o.Bed
@@ -264,10 +305,18 @@ func TestNamedCredentials(t *testing.T) {
 }
 
 func TestAuditFailsAGenerationWithNoCertificate(t *testing.T) {
+	bubble.Run(t, testAuditFailsAGenerationWithNoCertificate)
+}
+
+func testAuditFailsAGenerationWithNoCertificate(t *testing.T) {
 	require.Contains(t, newOnCall(t).run(1, "audit", "billing"), "billing, generation 1: it has no record")
 }
 
 func TestCompletionOffersLiveNames(t *testing.T) {
+	bubble.Run(t, testCompletionOffersLiveNames)
+}
+
+func testCompletionOffersLiveNames(t *testing.T) {
 	o := newOnCall(t)
 	var out bytes.Buffer
 	require.Zero(t, execute(t.Context(), []string{cobra.ShellCompRequestCmd, "explain", "--dir", o.Dir, "sh"}, &out, new(bytes.Buffer)))
@@ -283,6 +332,10 @@ func TestUsageMistakesExitTwo(t *testing.T) {
 }
 
 func TestAnErrorIsJSONWhenTheOutputIs(t *testing.T) {
+	bubble.Run(t, testAnErrorIsJSONWhenTheOutputIs)
+}
+
+func testAnErrorIsJSONWhenTheOutputIs(t *testing.T) {
 	var problem struct{ Error, Reason, Try string }
 	require.NoError(t, json.Unmarshal([]byte(newOnCall(t).run(exitUsage, "explain", "nobody", "-o", "json")), &problem))
 	require.Contains(t, problem.Error, "nobody")
@@ -290,6 +343,10 @@ func TestAnErrorIsJSONWhenTheOutputIs(t *testing.T) {
 }
 
 func TestStatusIsNotCalmAboutAClusterThatRefusesPuts(t *testing.T) {
+	bubble.Run(t, testStatusIsNotCalmAboutAClusterThatRefusesPuts)
+}
+
+func testStatusIsNotCalmAboutAClusterThatRefusesPuts(t *testing.T) {
 	o := onCall{admintest.Start(t), t}
 	look := admintest.Healthy("billing")
 	look.Summary.State, look.Summary.NoSpace = message.Full, true
@@ -298,6 +355,10 @@ func TestStatusIsNotCalmAboutAClusterThatRefusesPuts(t *testing.T) {
 }
 
 func TestTheCommandsOfHostsSayThatAFleetIsOfAnotherKind(t *testing.T) {
+	bubble.Run(t, testTheCommandsOfHostsSayThatAFleetIsOfAnotherKind)
+}
+
+func testTheCommandsOfHostsSayThatAFleetIsOfAnotherKind(t *testing.T) {
 	o := newOnCall(t)
 	for _, args := range [][]string{{"token"}, {"machines"}, {"machines", "remove", "m"}} {
 		require.Contains(t, o.run(2, args...), "no machines join this fleet")

@@ -6,9 +6,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"requorum/internal/lab/bubble"
 )
 
 func TestOutputThatCannotBeWrittenFailsTheCommand(t *testing.T) {
+	bubble.Run(t, testOutputThatCannotBeWrittenFailsTheCommand)
+}
+
+func testOutputThatCannotBeWrittenFailsTheCommand(t *testing.T) {
 	o := newOnCall(t)
 	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
 	require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 
 	"requorum/internal/cli/rescue"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/walfile"
@@ -25,6 +26,10 @@ func stoppedMember(t *testing.T) string {
 }
 
 func TestInspectRescueAndUnsealKeepTheirExitCodesAndFields(t *testing.T) {
+	bubble.Run(t, testInspectRescueAndUnsealKeepTheirExitCodesAndFields)
+}
+
+func testInspectRescueAndUnsealKeepTheirExitCodesAndFields(t *testing.T) {
 	o, old, empty := newOnCall(t), stoppedMember(t)+"/", t.TempDir()
 	var report struct {
 		Verdict, Source string
@@ -49,6 +54,10 @@ func TestInspectRescueAndUnsealKeepTheirExitCodesAndFields(t *testing.T) {
 }
 
 func TestImportSeedsANewClusterAndSealsTheOldOne(t *testing.T) {
+	bubble.Run(t, testImportSeedsANewClusterAndSealsTheOldOne)
+}
+
+func testImportSeedsANewClusterAndSealsTheOldOne(t *testing.T) {
 	o, old, location := newOnCall(t), stoppedMember(t), t.TempDir()
 	run := func(code int, args ...string) string {
 		return o.run(code, append([]string{"import", "--wait", "0", "--backup-url", location}, args...)...)

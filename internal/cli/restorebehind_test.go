@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 )
 
@@ -26,12 +27,20 @@ func behindItsStore(t *testing.T) onCall {
 }
 
 func TestTheStoresHistoryOfABlockedCopyCanBeSaved(t *testing.T) {
+	bubble.Run(t, testTheStoresHistoryOfABlockedCopyCanBeSaved)
+}
+
+func testTheStoresHistoryOfABlockedCopyCanBeSaved(t *testing.T) {
 	o := behindItsStore(t)
 	o.run(0, "restore", "shop", "--latest", "--as", "theirs", "--wait", "0")
 	require.EqualValues(t, 7, o.Record("theirs").Spec.Seed.Revision)
 }
 
 func TestARestoreCountsWhatItGivesUpOfABlockedCopy(t *testing.T) {
+	bubble.Run(t, testARestoreCountsWhatItGivesUpOfABlockedCopy)
+}
+
+func testARestoreCountsWhatItGivesUpOfABlockedCopy(t *testing.T) {
 	o := behindItsStore(t)
 	o.run(0, "restore", "shop", "--latest", "--accept-data-loss", "--confirm-stopped", "--reason", "the original had the clients", "--wait", "0")
 	require.EqualValues(t, 7, o.Record("shop").Override.Block.LostRevisions)

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 )
 
@@ -26,7 +27,7 @@ func (o onCall) replayWith(replay func() fleet.Backup) {
 
 func TestARestoreHeedsADisputeThatIsNotYetOnRecord(t *testing.T) {
 	for name, where := range map[string][]string{"before it": {"--as", "copy"}, "during it": {"--accept-data-loss", "--reason", "a slip"}} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			o, look := onCall{admintest.Start(t), t}, admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
 			o.Add(look)
 			if look.NewDispute = "the copies differ"; name == "before it" {
@@ -41,6 +42,6 @@ func TestARestoreHeedsADisputeThatIsNotYetOnRecord(t *testing.T) {
 			})
 			o.run(0, append([]string{"restore", "shop", "--to-revision", "2", "--wait", "0"}, where...)...)
 			require.True(t, withdrawn.Load())
-		})
+		}))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -24,6 +25,10 @@ func TestRevokeNamesTheNearestToANameThatNobodyUses(t *testing.T) {
 }
 
 func TestARevokedAdminCannotGoOnAsAClient(t *testing.T) {
+	bubble.Run(t, testARevokedAdminCannotGoOnAsAClient)
+}
+
+func testARevokedAdminCannotGoOnAsAClient(t *testing.T) {
 	o := newOnCall(t)
 	o.See(func(view *api.Overview) { view.Machines = nil }) // so that none has to save the revocation
 	fetch := func(admin string, cluster fleet.ClusterName) *x509.Certificate {
@@ -66,6 +71,10 @@ func TestARevokedAdminCannotGoOnAsAClient(t *testing.T) {
 }
 
 func TestARevokedFounderCannotGoOnAsAViewer(t *testing.T) {
+	bubble.Run(t, testARevokedFounderCannotGoOnAsAViewer)
+}
+
+func testARevokedFounderCannotGoOnAsAViewer(t *testing.T) {
 	o, dir := newOnCall(t), t.TempDir()
 	require.NoError(t, access.Write(dir, []string{o.Address}, o.Authority, "eve")) // as `init` does
 	o.revoke("admin/eve")

@@ -16,6 +16,7 @@ import (
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -38,7 +39,7 @@ func TestTheAPIFollowsAnOperatorFromHostToHost(t *testing.T) {
 	keys, portal := pki.Dir(t.TempDir()), t.TempDir()
 	authority, err := pki.CreateAuthority(string(keys))
 	require.NoError(t, err)
-	first, err := net.Listen("tcp", "127.0.0.1:0") // it never answers
+	first, err := kernel.Listen("127.0.0.1:0") // it never answers
 	require.NoError(t, err)
 	defer first.Close()
 	part := hosts.Part{Operator: &hosts.Operator{Peers: map[fleet.OperatorID]string{"op0": first.Addr().String()}}}
@@ -58,7 +59,7 @@ func TestTheAPIFollowsAnOperatorFromHostToHost(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{"127.0.0.1", host}, creds.Hosts)
 		moves := rpc.MovesOf(creds.Dir)
-		l, err := net.Listen("tcp", moves.Follow(address))
+		l, err := kernel.Listen(moves.Follow(address))
 		require.NoError(t, err)
 		mux := movedOperator(moves)
 		mux.HandleFunc("/api/", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"uid": %q}`, host) })

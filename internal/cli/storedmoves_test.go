@@ -13,10 +13,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -48,8 +50,12 @@ func TestAReplacementThatIsNeverStartedMovesNobody(t *testing.T) {
 }
 
 func TestOnlyTheStoresOwnerNotesMovesAndOnlyAnOperatorConfirmsThem(t *testing.T) {
+	bubble.Run(t, testOnlyTheStoresOwnerNotesMovesAndOnlyAnOperatorConfirmsThem)
+}
+
+func testOnlyTheStoresOwnerNotesMovesAndOnlyAnOperatorConfirmsThem(t *testing.T) {
 	o := newOnCall(t)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := kernel.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	_, port, _ := net.SplitHostPort(l.Addr().String())
 	part := hosts.Part{BackupURL: t.TempDir(), Operators: []string{net.JoinHostPort(emptyHost(0), port)}}

@@ -8,10 +8,15 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 )
 
 func TestEventsNameTheSourceOfACopyAndAnErasure(t *testing.T) {
+	bubble.Run(t, testEventsNameTheSourceOfACopyAndAnErasure)
+}
+
+func testEventsNameTheSourceOfACopyAndAnErasure(t *testing.T) {
 	o := onCall{admintest.Start(t), t}
 	require.NoError(t, o.Backups.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: "u"}, &backup.Segment{Last: fleet.Position{Term: 2, Index: 9}, Revision: 5, At: time.Now()}, backup.Contents{}))
 	o.replayWith(func() fleet.Backup { return fleet.Backup{Revision: 5} })

@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
@@ -38,6 +39,10 @@ func TestAKeyThatWouldNotEncryptIsRefused(t *testing.T) {
 }
 
 func TestAnImportByAnotherURLIsEncryptedToo(t *testing.T) {
+	bubble.Run(t, testAnImportByAnotherURLIsEncryptedToo)
+}
+
+func testAnImportByAnotherURLIsEncryptedToo(t *testing.T) {
 	o, dir := newOnCallWithKey(t), t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "requorum-store.txt"), nil, 0o600))
 	require.Contains(t, o.run(2, "import", "shop", stoppedMember(t), "--wait", "0", "--backup-url", dir), "key=")
@@ -49,6 +54,10 @@ func newOnCallWithKey(t *testing.T) onCall {
 }
 
 func TestAProvisionerIsToldThatBackupsAreEncrypted(t *testing.T) {
+	bubble.Run(t, testAProvisionerIsToldThatBackupsAreEncrypted)
+}
+
+func testAProvisionerIsToldThatBackupsAreEncrypted(t *testing.T) {
 	o := newOnCallWithKey(t)
 	o.Add(admintest.Healthy("shop", "z1r0m0", "z1r1m0", "z2r0m0"))
 	o.Dir = t.TempDir()

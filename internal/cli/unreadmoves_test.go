@@ -11,15 +11,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/lab/bubble"
 	"requorum/internal/lab/known"
 	"requorum/internal/platform/hosts"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
 func TestAGatewayThatCannotReadTheStoreFindsOperatorsThatAllMoved(t *testing.T) {
+	bubble.Run(t, testAGatewayThatCannotReadTheStoreFindsOperatorsThatAllMoved)
+}
+
+func testAGatewayThatCannotReadTheStoreFindsOperatorsThatAllMoved(t *testing.T) {
 	o := newOnCall(t)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := kernel.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	_, port, _ := net.SplitHostPort(l.Addr().String())
 	part := hosts.Part{BackupURL: o.BackupDir, Operators: []string{net.JoinHostPort(emptyHost(0), port)}}

@@ -9,12 +9,17 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
 func TestStatusShowsEveryWriteThatHasEnded(t *testing.T) {
+	bubble.Run(t, testStatusShowsEveryWriteThatHasEnded)
+}
+
+func testStatusShowsEveryWriteThatHasEnded(t *testing.T) {
 	bed := admintest.Start(t)
 	client := rpc.NewClient(bed.Credentials(pki.Viewer, "sam"), pki.Operator)
 	for i := range 50 {

@@ -8,10 +8,15 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 )
 
 func TestADrainNamesTheKeptCopiesThatItWillUpload(t *testing.T) {
+	bubble.Run(t, testADrainNamesTheKeptCopiesThatItWillUpload)
+}
+
+func testADrainNamesTheKeptCopiesThatItWillUpload(t *testing.T) {
 	bed := admintest.Start(t)
 	look := admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0")
 	look.Record.Retired = []fleet.Retired{{Volume: "billing.7", Keep: true}, {Volume: "billing.8", Keep: true}, {Volume: "billing.9"}}
@@ -31,6 +36,10 @@ func TestADrainNamesTheKeptCopiesThatItWillUpload(t *testing.T) {
 }
 
 func TestSalvageNamesAnUploadedCopyThatTheStoreLacks(t *testing.T) {
+	bubble.Run(t, testSalvageNamesAnUploadedCopyThatTheStoreLacks)
+}
+
+func testSalvageNamesAnUploadedCopyThatTheStoreLacks(t *testing.T) {
 	bed := admintest.Start(t)
 	look := admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0")
 	look.Record.Losses = fleet.Losses{{Opened: 1, Override: 2, Volumes: []fleet.VolumeID{"billing.7"}, Voters: []fleet.VolumeID{"billing.7"}}}

@@ -8,10 +8,15 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 )
 
 func TestTheFirstOfTwoRestoresIsFinishedToo(t *testing.T) {
+	bubble.Run(t, testTheFirstOfTwoRestoresIsFinishedToo)
+}
+
+func testTheFirstOfTwoRestoresIsFinishedToo(t *testing.T) {
 	bed, look := admintest.Start(t), admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
 	var certificates []fleet.Certificate
 	for g := fleet.Generation(1); g <= 2; g++ {

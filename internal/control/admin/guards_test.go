@@ -14,6 +14,7 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
@@ -28,6 +29,10 @@ func lastEvent(t *testing.T, bed *admintest.Bed, name fleet.ClusterName) fleet.E
 }
 
 func TestAProvisionersFileTakesNoPartInTheFleetsSettings(t *testing.T) {
+	bubble.Run(t, testAProvisionersFileTakesNoPartInTheFleetsSettings)
+}
+
+func testAProvisionersFileTakesNoPartInTheFleetsSettings(t *testing.T) {
 	bed := admintest.Start(t)
 	admins := order(t, bed, api.Apply, api.ApplyRequest{Mirror: new(fleet.MirrorAll)})
 	_, err := call(t, bed, pki.Provisioner, api.Apply, api.ApplyRequest{Mirror: new(fleet.MirrorExposed)})
@@ -39,6 +44,10 @@ func TestAProvisionersFileTakesNoPartInTheFleetsSettings(t *testing.T) {
 }
 
 func TestLabelsCrowdNoOtherChangeOutOfAnEvent(t *testing.T) {
+	bubble.Run(t, testLabelsCrowdNoOtherChangeOutOfAnEvent)
+}
+
+func testLabelsCrowdNoOtherChangeOutOfAnEvent(t *testing.T) {
 	bed, labels := admintest.Start(t), fleet.Labels{}
 	for i := range fleet.MaxLabels - 1 {
 		labels[fmt.Sprint(i)] = strings.Repeat("v", fleet.MaxLabelLength)
@@ -53,6 +62,10 @@ func TestLabelsCrowdNoOtherChangeOutOfAnEvent(t *testing.T) {
 }
 
 func TestABackupIsListedWithWhoAskedForIt(t *testing.T) {
+	bubble.Run(t, testABackupIsListedWithWhoAskedForIt)
+}
+
+func testABackupIsListedWithWhoAskedForIt(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.OnBackUp(func(context.Context, api.BackUpRequest) (fleet.Backup, error) { return fleet.Backup{Revision: 7}, nil })
 	var req api.BackUpRequest
@@ -64,6 +77,10 @@ func TestABackupIsListedWithWhoAskedForIt(t *testing.T) {
 }
 
 func TestCallsAtOnceShareTheRoomThatIsLeft(t *testing.T) {
+	bubble.Run(t, testCallsAtOnceShareTheRoomThatIsLeft)
+}
+
+func testCallsAtOnceShareTheRoomThatIsLeft(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.See(func(view *api.Overview) {
 		view.Machines = admintest.Machines(1, 1)
@@ -85,6 +102,10 @@ func TestCallsAtOnceShareTheRoomThatIsLeft(t *testing.T) {
 }
 
 func TestWhatNoFleetFileCouldAskForIsRefused(t *testing.T) {
+	bubble.Run(t, testWhatNoFleetFileCouldAskForIsRefused)
+}
+
+func testWhatNoFleetFileCouldAskForIsRefused(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.See(func(view *api.Overview) { view.Machines = admintest.Machines(1, 1) })
 	long := fleet.ClusterName(strings.Repeat("a", 48))
@@ -96,6 +117,10 @@ func TestWhatNoFleetFileCouldAskForIsRefused(t *testing.T) {
 }
 
 func TestAMachineThatJoinsADrainedZoneIsDrainedToo(t *testing.T) {
+	bubble.Run(t, testAMachineThatJoinsADrainedZoneIsDrainedToo)
+}
+
+func testAMachineThatJoinsADrainedZoneIsDrainedToo(t *testing.T) {
 	bed, zone := admintest.Start(t), fleet.Zone("z0").Place().AllMachines()
 	join := func(id fleet.MachineID) {
 		bed.See(func(view *api.Overview) {
@@ -119,6 +144,10 @@ func TestAMachineThatJoinsADrainedZoneIsDrainedToo(t *testing.T) {
 }
 
 func TestWhatIfPromisesNothingForAPausedOrDisputedCluster(t *testing.T) {
+	bubble.Run(t, testWhatIfPromisesNothingForAPausedOrDisputedCluster)
+}
+
+func testWhatIfPromisesNothingForAPausedOrDisputedCluster(t *testing.T) {
 	bed := admintest.Start(t)
 	for _, name := range []fleet.ClusterName{"disputed", "paused", "sound"} {
 		look := admintest.Healthy(name, "z0r0m0", "z0r1m0", "z1r0m0")

@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -16,6 +17,10 @@ import (
 
 // No operator's round runs here, so only the call itself can tell the store.
 func TestADeletionIsInTheStoreWhenItReturns(t *testing.T) {
+	bubble.Run(t, testADeletionIsInTheStoreWhenItReturns)
+}
+
+func testADeletionIsInTheStoreWhenItReturns(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
 	record, err := bed.Store.Get(t.Context(), "billing")
@@ -29,6 +34,10 @@ func TestADeletionIsInTheStoreWhenItReturns(t *testing.T) {
 }
 
 func TestADeletionThatIsRepeatedAfterARebuildOwesItsLastWrites(t *testing.T) {
+	bubble.Run(t, testADeletionThatIsRepeatedAfterARebuildOwesItsLastWrites)
+}
+
+func testADeletionThatIsRepeatedAfterARebuildOwesItsLastWrites(t *testing.T) {
 	bed := admintest.Start(t)
 	for name, test := range map[fleet.ClusterName]struct {
 		cause          fleet.Reason
@@ -50,6 +59,10 @@ func TestADeletionThatIsRepeatedAfterARebuildOwesItsLastWrites(t *testing.T) {
 }
 
 func TestALateUploadOfAnEarlierSpecUndoesNoDeletion(t *testing.T) {
+	bubble.Run(t, testALateUploadOfAnEarlierSpecUndoesNoDeletion)
+}
+
+func testALateUploadOfAnEarlierSpecUndoesNoDeletion(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
 	record, err := bed.Store.Get(t.Context(), "billing")
@@ -71,6 +84,10 @@ func TestALateUploadOfAnEarlierSpecUndoesNoDeletion(t *testing.T) {
 }
 
 func TestABlockedClusterIsNotDeletedAheadOfItsStore(t *testing.T) {
+	bubble.Run(t, testABlockedClusterIsNotDeletedAheadOfItsStore)
+}
+
+func testABlockedClusterIsNotDeletedAheadOfItsStore(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) (*fleet.PartialDeletion, error) {
 		return nil, errors.New("the store is down")
@@ -85,6 +102,10 @@ func TestABlockedClusterIsNotDeletedAheadOfItsStore(t *testing.T) {
 }
 
 func TestARepeatedDeletionOwesNothingThatTheFirstHasStored(t *testing.T) {
+	bubble.Run(t, testARepeatedDeletionOwesNothingThatTheFirstHasStored)
+}
+
+func testARepeatedDeletionOwesNothingThatTheFirstHasStored(t *testing.T) {
 	bed := admintest.Start(t)
 	c := admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
 	c.Record.Hold = &fleet.Hold{Cause: fleet.Condemned}
@@ -101,6 +122,10 @@ func TestARepeatedDeletionOwesNothingThatTheFirstHasStored(t *testing.T) {
 }
 
 func TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore(t *testing.T) {
+	bubble.Run(t, testAnAbortedAdoptionsCopyIsDeletedWithoutTheStore)
+}
+
+func testAnAbortedAdoptionsCopyIsDeletedWithoutTheStore(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) (*fleet.PartialDeletion, error) {
 		return nil, errors.New("its volumes can't be read")
@@ -111,6 +136,10 @@ func TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore(t *testing.T) {
 }
 
 func TestARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore(t *testing.T) {
+	bubble.Run(t, testARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore)
+}
+
+func testARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Server.ArchiveAll = func(context.Context, fleet.Cluster) (*fleet.PartialDeletion, error) {
 		return nil, errors.New("the store is down")
@@ -130,6 +159,10 @@ func TestARecordWithNoDataOfItsOwnIsDeletedWithoutTheStore(t *testing.T) {
 }
 
 func TestADeletionThatMeetsTheEndOfABlockIsRefused(t *testing.T) {
+	bubble.Run(t, testADeletionThatMeetsTheEndOfABlockIsRefused)
+}
+
+func testADeletionThatMeetsTheEndOfABlockIsRefused(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0"))
 	order := api.DeleteRequest{Cluster: "shop", UID: bed.Record("shop").UID}

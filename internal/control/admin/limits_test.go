@@ -12,12 +12,17 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/room"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/pki"
 )
 
 func TestOnlyAClusterThatHasANumberBeyondItsLimitsMayKeepIt(t *testing.T) {
+	bubble.Run(t, testOnlyAClusterThatHasANumberBeyondItsLimitsMayKeepIt)
+}
+
+func testOnlyAClusterThatHasANumberBeyondItsLimitsMayKeepIt(t *testing.T) {
 	bed := admintest.Start(t)
 	operator := admin.Server{Deps: admin.Deps{Store: bed.Store, Backups: bed.Backups}}
 	for field, spec := range map[string]fleet.Spec{
@@ -43,6 +48,10 @@ func TestOnlyAClusterThatHasANumberBeyondItsLimitsMayKeepIt(t *testing.T) {
 }
 
 func TestImportsAtOnceShareTheBytesThatAreLeft(t *testing.T) {
+	bubble.Run(t, testImportsAtOnceShareTheBytesThatAreLeft)
+}
+
+func testImportsAtOnceShareTheBytesThatAreLeft(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.See(func(view *api.Overview) {
 		view.Machines = admintest.Machines(1, 1)

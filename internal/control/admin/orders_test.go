@@ -10,6 +10,7 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -79,8 +80,7 @@ func TestALateOrderChangesNothingThatCameAfterIt(t *testing.T) {
 		"a pause, a namesake":  {pause(billing), remove, apply(3, false)},
 	} {
 		for _, arrived := range []bool{true, false} {
-			t.Run(fmt.Sprint(name, ", whose first copy arrived: ", arrived), func(t *testing.T) {
-				t.Parallel()
+			t.Run(fmt.Sprint(name, ", whose first copy arrived: ", arrived), bubble.Subtest(func(t *testing.T) {
 				bed := admintest.Start(t)
 				bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
 				give(t, bed, api.Apply, api.ApplyRequest{Rebalance: new(false)})
@@ -98,12 +98,16 @@ func TestALateOrderChangesNothingThatCameAfterIt(t *testing.T) {
 				want := state()
 				require.ErrorContains(t, late(), "a later order")
 				require.Equal(t, want, state())
-			})
+			}))
 		}
 	}
 }
 
 func TestOrdersOnOtherSubjectsDoNotOvertakeAndARepeatSucceeds(t *testing.T) {
+	bubble.Run(t, testOrdersOnOtherSubjectsDoNotOvertakeAndARepeatSucceeds)
+}
+
+func testOrdersOnOtherSubjectsDoNotOvertakeAndARepeatSucceeds(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
 	pause := order(t, bed, api.SetPause, api.PauseRequest{Cluster: "billing", For: time.Hour, Reason: "work"})
@@ -119,6 +123,10 @@ func TestOrdersOnOtherSubjectsDoNotOvertakeAndARepeatSucceeds(t *testing.T) {
 }
 
 func TestALateCopyOfAnOverrideThatHasLapsedDoesNotArmItAgain(t *testing.T) {
+	bubble.Run(t, testALateCopyOfAnOverrideThatHasLapsedDoesNotArmItAgain)
+}
+
+func testALateCopyOfAnOverrideThatHasLapsedDoesNotArmItAgain(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
 	override := order(t, bed, api.GiveOverride, message.OverrideRequest{Cluster: "billing", Plan: "p-billing", Reason: "fire"})
@@ -135,6 +143,10 @@ func TestALateCopyOfAnOverrideThatHasLapsedDoesNotArmItAgain(t *testing.T) {
 }
 
 func TestAShorterPauseLeavesALongerOneInForce(t *testing.T) {
+	bubble.Run(t, testAShorterPauseLeavesALongerOneInForce)
+}
+
+func testAShorterPauseLeavesALongerOneInForce(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
 	for _, req := range []api.PauseRequest{{Cluster: "billing"}, {Fleet: true}} {
@@ -149,6 +161,10 @@ func TestAShorterPauseLeavesALongerOneInForce(t *testing.T) {
 }
 
 func TestOfTwoDrainsAtOnceTheSecondSeesTheFirst(t *testing.T) {
+	bubble.Run(t, testOfTwoDrainsAtOnceTheSecondSeesTheFirst)
+}
+
+func testOfTwoDrainsAtOnceTheSecondSeesTheFirst(t *testing.T) {
 	bed := admintest.Start(t)
 	var all []fleet.MachineID
 	for _, m := range admintest.Machines(2, 2) {
@@ -172,6 +188,10 @@ func TestOfTwoDrainsAtOnceTheSecondSeesTheFirst(t *testing.T) {
 }
 
 func TestADrainThatLeavesTooFewMachinesForAClusterIsRefused(t *testing.T) {
+	bubble.Run(t, testADrainThatLeavesTooFewMachinesForAClusterIsRefused)
+}
+
+func testADrainThatLeavesTooFewMachinesForAClusterIsRefused(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.See(func(view *api.Overview) { view.Machines = admintest.Machines(1, 2) })
 	bed.Add(admintest.Healthy("billing", "z0r0m0", "z0r0m1", "z1r0m0", "z1r0m1", "z2r0m0"))
@@ -197,8 +217,7 @@ func TestALateDeletionGivesWayToALaterOrderOfAnyKind(t *testing.T) {
 			require.NoError(t, err)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			bed := admintest.Start(t)
 			bed.Add(blockedBilling())
 			deletion := api.DeleteRequest{Cluster: "billing", UID: bed.Record("billing").UID, NoLastWrites: true}
@@ -208,12 +227,15 @@ func TestALateDeletionGivesWayToALaterOrderOfAnyKind(t *testing.T) {
 			require.False(t, bed.Record("billing").Deleting)
 			give(t, bed, api.Delete, deletion)
 			require.True(t, bed.Record("billing").Deleting)
-		})
+		}))
 	}
 }
 
 func TestAMachinesMaintenanceDoesNotEndWithinItsZones(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAMachinesMaintenanceDoesNotEndWithinItsZones)
+}
+
+func testAMachinesMaintenanceDoesNotEndWithinItsZones(t *testing.T) {
 	bed := admintest.Start(t)
 	require.NoError(t, bed.Store.UpdateSettings(t.Context(), func(s *fleet.Settings) {
 		s.Maintenance = &fleet.Maintenance{Place: "z0", Machines: []fleet.MachineID{"z0r0m0"}, Until: time.Now().Add(time.Hour)}

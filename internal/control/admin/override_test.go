@@ -9,6 +9,7 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -16,6 +17,10 @@ import (
 )
 
 func TestOverridesSayWhatBecameOfThem(t *testing.T) {
+	bubble.Run(t, testOverridesSayWhatBecameOfThem)
+}
+
+func testOverridesSayWhatBecameOfThem(t *testing.T) {
 	bed := admintest.Start(t)
 	for _, name := range []fleet.ClusterName{"waits", "lapses", "runs"} {
 		bed.Add(admintest.Blocked(name, fleet.OutOfReach, "z0r0m0", "z0r1m0", "z1r0m0"))
@@ -48,6 +53,10 @@ func TestOverridesSayWhatBecameOfThem(t *testing.T) {
 }
 
 func TestAViewerIsShownNoLeaseAndALimitHasBounds(t *testing.T) {
+	bubble.Run(t, testAViewerIsShownNoLeaseAndALimitHasBounds)
+}
+
+func testAViewerIsShownNoLeaseAndALimitHasBounds(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
 	for _, limit := range []time.Duration{-time.Second, fleet.MaxRevokeLeases + 1} {
@@ -57,6 +66,10 @@ func TestAViewerIsShownNoLeaseAndALimitHasBounds(t *testing.T) {
 }
 
 func TestAnOverrideDoesNotGoBackToAnOldSnapshotWhoseArchiveHasMore(t *testing.T) {
+	bubble.Run(t, testAnOverrideDoesNotGoBackToAnOldSnapshotWhoseArchiveHasMore)
+}
+
+func testAnOverrideDoesNotGoBackToAnOldSnapshotWhoseArchiveHasMore(t *testing.T) {
 	bed := admintest.Start(t)
 	look := blockedBilling()
 	base := fleet.Backup{Key: "old", Applied: fleet.Position{Term: 1, Index: 10}, Revision: 5, At: time.Now().Add(-20 * time.Hour)}
@@ -70,6 +83,10 @@ func TestAnOverrideDoesNotGoBackToAnOldSnapshotWhoseArchiveHasMore(t *testing.T)
 }
 
 func TestARestoreThatNeverOpenedIsListedAsReplaced(t *testing.T) {
+	bubble.Run(t, testARestoreThatNeverOpenedIsListedAsReplaced)
+}
+
+func testARestoreThatNeverOpenedIsListedAsReplaced(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
 	record, err := bed.Store.Get(t.Context(), "billing")
@@ -102,6 +119,10 @@ func TestARestoreThatNeverOpenedIsListedAsReplaced(t *testing.T) {
 }
 
 func TestACopyTakesNoOverrideUntilItHasClaimedTheStore(t *testing.T) {
+	bubble.Run(t, testACopyTakesNoOverrideUntilItHasClaimedTheStore)
+}
+
+func testACopyTakesNoOverrideUntilItHasClaimedTheStore(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
 	override := func() string {

@@ -8,10 +8,15 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 )
 
 func TestASurvivorOfABlockedClusterCannotBeReplaced(t *testing.T) {
+	bubble.Run(t, testASurvivorOfABlockedClusterCannotBeReplaced)
+}
+
+func testASurvivorOfABlockedClusterCannotBeReplaced(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
 	before := bed.Record("billing")
@@ -22,6 +27,10 @@ func TestASurvivorOfABlockedClusterCannotBeReplaced(t *testing.T) {
 }
 
 func TestAnOrderToReplaceIsRecordedThoughTheMemberIsMarkedAlready(t *testing.T) {
+	bubble.Run(t, testAnOrderToReplaceIsRecordedThoughTheMemberIsMarkedAlready)
+}
+
+func testAnOrderToReplaceIsRecordedThoughTheMemberIsMarkedAlready(t *testing.T) {
 	bed := admintest.Start(t)
 	c := admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0")
 	mark := fleet.Eviction{Why: "its volume is out of reach", Away: true}
@@ -34,6 +43,10 @@ func TestAnOrderToReplaceIsRecordedThoughTheMemberIsMarkedAlready(t *testing.T) 
 }
 
 func TestApplyTakesNoMoreMembersThanTheFleetHolds(t *testing.T) {
+	bubble.Run(t, testApplyTakesNoMoreMembersThanTheFleetHolds)
+}
+
+func testApplyTakesNoMoreMembersThanTheFleetHolds(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.See(func(view *api.Overview) {
 		for i := range view.Machines {

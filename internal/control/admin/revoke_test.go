@@ -19,8 +19,10 @@ import (
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -46,7 +48,10 @@ func keepRevocations(bed *admintest.Bed) (full *atomic.Bool, read *atomic.Int64)
 }
 
 func TestRevokeReturnsOnlyOnceMachinesHaveSavedIt(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testRevokeReturnsOnlyOnceMachinesHaveSavedIt)
+}
+
+func testRevokeReturnsOnlyOnceMachinesHaveSavedIt(t *testing.T) {
 	bed := admintest.Start(t)
 	full, read := keepRevocations(bed)
 	full.Store(true)
@@ -63,7 +68,10 @@ func TestRevokeReturnsOnlyOnceMachinesHaveSavedIt(t *testing.T) {
 }
 
 func TestARevocationIgnoresLetterCase(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testARevocationIgnoresLetterCase)
+}
+
+func testARevocationIgnoresLetterCase(t *testing.T) {
 	bed := admintest.Start(t)
 	keepRevocations(bed)
 	give(t, bed, api.Revoke, pki.Identity{Role: pki.Admin, Name: "kim.lee"})
@@ -73,7 +81,10 @@ func TestARevocationIgnoresLetterCase(t *testing.T) {
 }
 
 func TestAnOrderThatIsUnderWayEndsWithItsGiversRevocation(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnOrderThatIsUnderWayEndsWithItsGiversRevocation)
+}
+
+func testAnOrderThatIsUnderWayEndsWithItsGiversRevocation(t *testing.T) {
 	bed := admintest.Start(t)
 	keepRevocations(bed)
 	bed.Add(admintest.Healthy("billing", "z0r0m0", "z1r0m0", "z2r0m0"))
@@ -111,7 +122,10 @@ func TestAnOrderThatIsUnderWayEndsWithItsGiversRevocation(t *testing.T) {
 }
 
 func TestRevokeSaysIfTheStoreHasNotSavedAClientsKey(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testRevokeSaysIfTheStoreHasNotSavedAClientsKey)
+}
+
+func testRevokeSaysIfTheStoreHasNotSavedAClientsKey(t *testing.T) {
 	bed := admintest.Start(t)
 	keepRevocations(bed)
 	require.NoError(t, os.Remove(filepath.Join(bed.BackupDir, "requorum-store.txt")))
@@ -121,12 +135,15 @@ func TestRevokeSaysIfTheStoreHasNotSavedAClientsKey(t *testing.T) {
 }
 
 func TestAnOperatorThatIsCutOffGivesNoAccessAndTakesNoOrder(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnOperatorThatIsCutOffGivesNoAccessAndTakesNoOrder)
+}
+
+func testAnOperatorThatIsCutOffGivesNoAccessAndTakesNoOrder(t *testing.T) {
 	bed := admintest.Start(t)
 	// On a host of its own, no other test's socket takes the ledger's port while that is free.
 	host := fmt.Sprintf("127.%d.%d.%d", 200+rand.N(50), rand.N(256), 1+rand.N(254))
 	listen := func(host string) net.Listener {
-		l, err := net.Listen("tcp", host+":0")
+		l, err := kernel.Listen(host + ":0")
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = l.Close() })
 		return l
@@ -170,11 +187,14 @@ func TestAnOperatorThatIsCutOffGivesNoAccessAndTakesNoOrder(t *testing.T) {
 }
 
 func TestAMemberWhoseAgentIsDeadIsToldOfARevocation(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAMemberWhoseAgentIsDeadIsToldOfARevocation)
+}
+
+func testAMemberWhoseAgentIsDeadIsToldOfARevocation(t *testing.T) {
 	bed := admintest.Start(t)
 	full, _ := keepRevocations(bed)
 	full.Store(true) // which is as good as dead, until the member has heard
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := kernel.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	leaked, mux, creds := pki.KeyOf([]byte("leaked")), http.NewServeMux(), bed.Credentials(pki.Member, "shop/uid-shop")
 	api.PushRevoked.Handle(mux, func(_ context.Context, revoked pki.Revoked) (none rpc.None, _ error) {

@@ -15,6 +15,7 @@ import (
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -31,6 +32,10 @@ func blockedBilling() message.Assessment {
 }
 
 func TestOnlyAnAdminChangesAnything(t *testing.T) {
+	bubble.Run(t, testOnlyAnAdminChangesAnything)
+}
+
+func testOnlyAnAdminChangesAnything(t *testing.T) {
 	bed := admintest.Start(t)
 	for _, role := range []pki.Role{pki.Viewer, pki.Tenant, pki.Agent, pki.Member, pki.Platform} {
 		for _, reason := range []fleet.Reason{
@@ -47,6 +52,10 @@ func TestOnlyAnAdminChangesAnything(t *testing.T) {
 }
 
 func TestAnOverrideIsRefusedUnlessAFreshLookSupportsIt(t *testing.T) {
+	bubble.Run(t, testAnOverrideIsRefusedUnlessAFreshLookSupportsIt)
+}
+
+func testAnOverrideIsRefusedUnlessAFreshLookSupportsIt(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
 	for name, change := range map[string]func(*message.Assessment){
@@ -65,6 +74,7 @@ func TestAnOverrideIsRefusedUnlessAFreshLookSupportsIt(t *testing.T) {
 	}
 }
 
+// This runs in real time, since overrides are listed by the time of their giving.
 func TestRacingCopiesOfAnOverrideAreRecordedOnce(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
@@ -91,6 +101,10 @@ func TestRacingCopiesOfAnOverrideAreRecordedOnce(t *testing.T) {
 }
 
 func TestAWrongApplyChangesNothing(t *testing.T) {
+	bubble.Run(t, testAWrongApplyChangesNothing)
+}
+
+func testAWrongApplyChangesNothing(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
 	good := fleet.Spec{Name: "good", Members: 3}
@@ -107,6 +121,10 @@ func TestAWrongApplyChangesNothing(t *testing.T) {
 }
 
 func TestALateDeleteSparesANamesake(t *testing.T) {
+	bubble.Run(t, testALateDeleteSparesANamesake)
+}
+
+func testALateDeleteSparesANamesake(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
 	require.Equal(t, fleet.Mismatch, reasonOf(call(t, bed, pki.Admin, api.Delete, api.DeleteRequest{Cluster: "billing", UID: "earlier", NoLastWrites: true})))
@@ -114,6 +132,10 @@ func TestALateDeleteSparesANamesake(t *testing.T) {
 }
 
 func TestALaterClusterHasAHigherTicket(t *testing.T) {
+	bubble.Run(t, testALaterClusterHasAHigherTicket)
+}
+
+func testALaterClusterHasAHigherTicket(t *testing.T) {
 	bed := admintest.Start(t)
 	var last fleet.Ticket
 	for _, name := range []fleet.ClusterName{"a", "b"} {
@@ -124,6 +146,10 @@ func TestALaterClusterHasAHigherTicket(t *testing.T) {
 }
 
 func TestANamesakeBeginsPastADeletedClusterThatARebuildForgot(t *testing.T) {
+	bubble.Run(t, testANamesakeBeginsPastADeletedClusterThatARebuildForgot)
+}
+
+func testANamesakeBeginsPastADeletedClusterThatARebuildForgot(t *testing.T) {
 	bed := admintest.Start(t)
 	look := blockedBilling()
 	look.Record.Override = &fleet.Override{Cluster: ledger.OverrideOfLedger} // which puts a rebuild on the list
@@ -146,6 +172,10 @@ func scrapeAs(t *testing.T, bed *admintest.Bed, role pki.Role) (int, string) {
 }
 
 func TestADrainedMachineCountsAsNoRoom(t *testing.T) {
+	bubble.Run(t, testADrainedMachineCountsAsNoRoom)
+}
+
+func testADrainedMachineCountsAsNoRoom(t *testing.T) {
 	bed := admintest.Start(t)
 	var drained []fleet.MachineID
 	bed.See(func(view *api.Overview) {
@@ -163,6 +193,10 @@ func TestADrainedMachineCountsAsNoRoom(t *testing.T) {
 }
 
 func TestMetrics(t *testing.T) {
+	bubble.Run(t, testMetrics)
+}
+
+func testMetrics(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
 	bed.See(func(view *api.Overview) { view.Machines[0].Silent, view.Waiting = true, map[string]int{"attach": 7} })

@@ -9,12 +9,17 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
 func TestAnOverrideIsPendingUntilItOpens(t *testing.T) {
+	bubble.Run(t, testAnOverrideIsPendingUntilItOpens)
+}
+
+func testAnOverrideIsPendingUntilItOpens(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(blockedBilling())
 	given, err := call(t, bed, pki.Admin, api.GiveOverride, message.OverrideRequest{Cluster: "billing", Plan: "p-billing", Reason: "fire"})

@@ -14,6 +14,7 @@ import (
 	"requorum/internal/control/admin"
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -96,6 +97,10 @@ func (a *adopting) delete() {
 }
 
 func TestAnAdoptionsFirstStatusHasItsConditions(t *testing.T) {
+	bubble.Run(t, testAnAdoptionsFirstStatusHasItsConditions)
+}
+
+func testAnAdoptionsFirstStatusHasItsConditions(t *testing.T) {
 	a := startAdopting(t, deleteData, "Follow", "uid-shop")
 	a.change(func(r *adoption.Record) { *r = adoption.Record{} })
 	a.add(resourceOf("next", map[string]any{"adopt": map[string]any{"from": []any{"http://192.0.2.1:2379"}}}))
@@ -108,6 +113,10 @@ func TestAnAdoptionsFirstStatusHasItsConditions(t *testing.T) {
 }
 
 func TestAnAbortedObjectLeavesALaterAdoptionOfItsNameAlone(t *testing.T) {
+	bubble.Run(t, testAnAbortedObjectLeavesALaterAdoptionOfItsNameAlone)
+}
+
+func testAnAbortedObjectLeavesALaterAdoptionOfItsNameAlone(t *testing.T) {
 	a := startAdopting(t, deleteData, "Follow", "uid-shop")
 	a.respec(func(s *ClusterSpec) { s.Adopt.Goal = goalAbort })
 	secret := a.secret()
@@ -125,6 +134,10 @@ func TestAnAbortedObjectLeavesALaterAdoptionOfItsNameAlone(t *testing.T) {
 }
 
 func TestADeletedObjectsAdoptionIsNotCutOver(t *testing.T) {
+	bubble.Run(t, testADeletedObjectsAdoptionIsNotCutOver)
+}
+
+func testADeletedObjectsAdoptionIsNotCutOver(t *testing.T) {
 	for policy, stage := range map[string]adoption.Stage{deleteData: adoption.Aborting, "Retain": adoption.Copying} {
 		a := startAdopting(t, policy, goalCutover, "yet-to-be-made")
 		require.True(t, a.now().Cutover)
@@ -134,6 +147,10 @@ func TestADeletedObjectsAdoptionIsNotCutOver(t *testing.T) {
 }
 
 func TestACutoverCanBeTakenBack(t *testing.T) {
+	bubble.Run(t, testACutoverCanBeTakenBack)
+}
+
+func testACutoverCanBeTakenBack(t *testing.T) {
 	for _, change := range []func(*ClusterSpec){func(s *ClusterSpec) { s.Adopt.Goal = "Follow" }, func(s *ClusterSpec) { s.Adopt = nil }} {
 		a := startAdopting(t, "Retain", goalCutover, "uid-shop")
 		require.True(t, a.now().Cutover)
@@ -158,6 +175,10 @@ func TestAnObjectConfirmsThatOldMembersAreOffOnlyWhileItsCutoverWaits(t *testing
 }
 
 func TestAnEditReachesACopy(t *testing.T) {
+	bubble.Run(t, testAnEditReachesACopy)
+}
+
+func testAnEditReachesACopy(t *testing.T) {
 	a := startAdopting(t, "Retain", "Follow", "uid-shop")
 	a.respec(func(s *ClusterSpec) { s.Priority = 9 })
 	require.Empty(t, a.problem())
@@ -165,6 +186,10 @@ func TestAnEditReachesACopy(t *testing.T) {
 }
 
 func TestALostFleetsClusterIsNotAdoptedAgain(t *testing.T) {
+	bubble.Run(t, testALostFleetsClusterIsNotAdoptedAgain)
+}
+
+func testALostFleetsClusterIsNotAdoptedAgain(t *testing.T) {
 	s := startShop(t, map[string]any{})
 	lost := &backup.Segment{Last: fleet.Position{Term: 1, Index: 2}, At: time.Now()}
 	require.NoError(t, s.bed.Backups.PutSegment(t.Context(), backup.Cluster{Name: "lost", UID: "earlier"}, lost, backup.Contents{}))
@@ -182,6 +207,10 @@ func TestALostFleetsClusterIsNotAdoptedAgain(t *testing.T) {
 }
 
 func TestOnlyTheSameManifestTakesAnAdoptedClusterOver(t *testing.T) {
+	bubble.Run(t, testOnlyTheSameManifestTakesAnAdoptedClusterOver)
+}
+
+func testOnlyTheSameManifestTakesAnAdoptedClusterOver(t *testing.T) {
 	forgotten, unfenced := fleet.Refuse(fleet.NotFound, "shop exists"), fleet.Refuse(fleet.Invalid, "that etcd is not fenced")
 	for name, c := range map[string]struct {
 		from    string
@@ -209,6 +238,10 @@ func TestOnlyTheSameManifestTakesAnAdoptedClusterOver(t *testing.T) {
 }
 
 func TestAnAdoptedClusterIsTakenOverWithoutItsRetiredSecret(t *testing.T) {
+	bubble.Run(t, testAnAdoptedClusterIsTakenOverWithoutItsRetiredSecret)
+}
+
+func testAnAdoptedClusterIsTakenOverWithoutItsRetiredSecret(t *testing.T) {
 	a := startAdopting(t, "Retain", goalCutover, "uid-shop")
 	a.change(func(r *adoption.Record) { r.Stage = adoption.Adopted })
 	a.refusal.Store(fleet.Refuse(fleet.NotFound, "shop exists"))

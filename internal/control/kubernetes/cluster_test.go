@@ -21,6 +21,7 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
@@ -111,8 +112,7 @@ func TestOnlyAnObjectThatStillAsksForItHasItsDataDeleted(t *testing.T) {
 			remove[EtcdCluster](s.server, "shop")
 		},
 	} {
-		t.Run(name+" during the last backup", func(t *testing.T) {
-			t.Parallel()
+		t.Run(name+" during the last backup", bubble.Subtest(func(t *testing.T) {
 			s, backups := startDeleting(t), new(atomic.Int32)
 			s.bed.OnBackUp(func(context.Context, api.BackUpRequest) (fleet.Backup, error) {
 				backups.Add(1)
@@ -123,11 +123,15 @@ func TestOnlyAnObjectThatStillAsksForItHasItsDataDeleted(t *testing.T) {
 			require.NoError(t, err)
 			require.EqualValues(t, 1, backups.Load())
 			require.Equal(t, name == "nothing", s.bed.Record("shop").Deleting)
-		})
+		}))
 	}
 }
 
 func TestADeleteThatIsStillOnItsWayIsVoidOnceTheObjectIsLetGo(t *testing.T) {
+	bubble.Run(t, testADeleteThatIsStillOnItsWayIsVoidOnceTheObjectIsLetGo)
+}
+
+func testADeleteThatIsStillOnItsWayIsVoidOnceTheObjectIsLetGo(t *testing.T) {
 	s := startDeleting(t)
 	ticket, err := access.Read(t.Context(), s.fleet, api.DrawTicket, rpc.None{})
 	require.NoError(t, err)
@@ -142,6 +146,10 @@ func TestADeleteThatIsStillOnItsWayIsVoidOnceTheObjectIsLetGo(t *testing.T) {
 }
 
 func TestAFinalizerLeavesTheSpecAsItWasWritten(t *testing.T) {
+	bubble.Run(t, testAFinalizerLeavesTheSpecAsItWasWritten)
+}
+
+func testAFinalizerLeavesTheSpecAsItWasWritten(t *testing.T) {
 	spec := map[string]any{"deletionPolicy": deleteData, "quota": "1.1Gi", "maxRequest": "1024Ki"}
 	s := startShop(t, spec)
 	var sent []byte
@@ -154,6 +162,10 @@ func TestAFinalizerLeavesTheSpecAsItWasWritten(t *testing.T) {
 }
 
 func TestTheStatusFollowsTheFleetWhileAFinalizerIsRefusedOrWaits(t *testing.T) {
+	bubble.Run(t, testTheStatusFollowsTheFleetWhileAFinalizerIsRefusedOrWaits)
+}
+
+func testTheStatusFollowsTheFleetWhileAFinalizerIsRefusedOrWaits(t *testing.T) {
 	blocked := admintest.Blocked("shop", fleet.NotFound, "z0r0m0", "z1r0m0", "z2r0m0")
 	s := startShop(t, map[string]any{})
 	s.steps(1)
@@ -191,6 +203,10 @@ func (s shop) replace() {
 func (s shop) secret() map[string][]byte { return stored[corev1.Secret](s.server, "shop").Data }
 
 func TestASecretThatADeletedClusterLeftGetsANewCertificateAndKey(t *testing.T) {
+	bubble.Run(t, testASecretThatADeletedClusterLeftGetsANewCertificateAndKey)
+}
+
+func testASecretThatADeletedClusterLeftGetsANewCertificateAndKey(t *testing.T) {
 	s := startShop(t, map[string]any{})
 	s.steps(1)
 	old := s.secret()
@@ -210,6 +226,10 @@ func TestASecretThatADeletedClusterLeftGetsANewCertificateAndKey(t *testing.T) {
 }
 
 func TestAnObjectIsNotGivenANamesakeOfItsCluster(t *testing.T) {
+	bubble.Run(t, testAnObjectIsNotGivenANamesakeOfItsCluster)
+}
+
+func testAnObjectIsNotGivenANamesakeOfItsCluster(t *testing.T) {
 	s := startShop(t, map[string]any{})
 	s.steps(1)
 	old := s.secret()
@@ -222,6 +242,7 @@ func TestAnObjectIsNotGivenANamesakeOfItsCluster(t *testing.T) {
 	require.Equal(t, old, s.secret())
 }
 
+// This runs in real time, since two rebuilds are told apart by their times.
 func TestASpecIsAppliedAgainOnceAfterEachRebuildOfTheLedger(t *testing.T) {
 	s := startShop(t, map[string]any{"priority": int64(7)})
 	s.steps(1)
@@ -246,6 +267,10 @@ func TestASpecIsAppliedAgainOnceAfterEachRebuildOfTheLedger(t *testing.T) {
 
 // Statuses can take a slow API server a minute, and by then the fleet may no longer be able to spare a pod.
 func TestAPodIsReplacedBeforeAnyStatusIsWritten(t *testing.T) {
+	bubble.Run(t, testAPodIsReplacedBeforeAnyStatusIsWritten)
+}
+
+func testAPodIsReplacedBeforeAnyStatusIsWritten(t *testing.T) {
 	s := startShop(t, map[string]any{})
 	outdated := pod("m", "machine", "old", corev1.PodReady, rejoined)
 	outdated.Spec.ReadinessGates = []corev1.PodReadinessGate{{ConditionType: rejoined}}
@@ -259,6 +284,10 @@ func TestAPodIsReplacedBeforeAnyStatusIsWritten(t *testing.T) {
 }
 
 func TestOnlyNewsWakesAClustersReconciler(t *testing.T) {
+	bubble.Run(t, testOnlyNewsWakesAClustersReconciler)
+}
+
+func testOnlyNewsWakesAClustersReconciler(t *testing.T) {
 	s := startShop(t, map[string]any{})
 	woken := func(w world) int {
 		clusters, err := s.publish(t.Context(), w)
@@ -271,6 +300,10 @@ func TestOnlyNewsWakesAClustersReconciler(t *testing.T) {
 }
 
 func TestAClusterThatIsNewerThanTheLastPassIsNotTakenForGone(t *testing.T) {
+	bubble.Run(t, testAClusterThatIsNewerThanTheLastPassIsNotTakenForGone)
+}
+
+func testAClusterThatIsNewerThanTheLastPassIsNotTakenForGone(t *testing.T) {
 	s := startDeleting(t)
 	s.seen.Store(&world{})
 	_, err := s.tend(t.Context(), s.object())
@@ -279,6 +312,10 @@ func TestAClusterThatIsNewerThanTheLastPassIsNotTakenForGone(t *testing.T) {
 }
 
 func TestAControllerThatIsCutOffAppliesNothing(t *testing.T) {
+	bubble.Run(t, testAControllerThatIsCutOffAppliesNothing)
+}
+
+func testAControllerThatIsCutOffAppliesNothing(t *testing.T) {
 	s := startShop(t, map[string]any{"priority": int64(7)})
 	s.live = deadServer()
 	s.steps(1)
@@ -286,6 +323,10 @@ func TestAControllerThatIsCutOffAppliesNothing(t *testing.T) {
 }
 
 func TestASecretIsKeptUpWhileTheSpecIsRefused(t *testing.T) {
+	bubble.Run(t, testASecretIsKeptUpWhileTheSpecIsRefused)
+}
+
+func testASecretIsKeptUpWhileTheSpecIsRefused(t *testing.T) {
 	s := startShop(t, map[string]any{})
 	s.steps(1)
 	s.edit(func(c *EtcdCluster) { c.Generation, c.Spec.Compaction = 2, "0s" })
@@ -295,6 +336,10 @@ func TestASecretIsKeptUpWhileTheSpecIsRefused(t *testing.T) {
 }
 
 func TestAnEditJustAfterADeletionMakesNoEmptyCluster(t *testing.T) {
+	bubble.Run(t, testAnEditJustAfterADeletionMakesNoEmptyCluster)
+}
+
+func testAnEditJustAfterADeletionMakesNoEmptyCluster(t *testing.T) {
 	s := startShop(t, map[string]any{})
 	s.steps(1)
 	record, err := s.bed.Store.Get(t.Context(), "shop")

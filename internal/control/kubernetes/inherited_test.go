@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 )
@@ -21,6 +22,10 @@ import (
 var heirsLosses = fleet.Losses{{Opened: 1, Override: 2}}
 
 func TestAnEtcdClusterFollowsAnInheritedClusterThroughItsRestore(t *testing.T) {
+	bubble.Run(t, testAnEtcdClusterFollowsAnInheritedClusterThroughItsRestore)
+}
+
+func testAnEtcdClusterFollowsAnInheritedClusterThroughItsRestore(t *testing.T) {
 	s := startShop(t, map[string]any{})
 	become := func(c fleet.Cluster, state message.State) {
 		record, err := s.bed.Store.Get(t.Context(), "shop")
@@ -72,6 +77,10 @@ func following() map[string]any {
 }
 
 func TestAnObjectAdoptsOnceItsInheritedClusterIsDeleted(t *testing.T) {
+	bubble.Run(t, testAnObjectAdoptsOnceItsInheritedClusterIsDeleted)
+}
+
+func testAnObjectAdoptsOnceItsInheritedClusterIsDeleted(t *testing.T) {
 	a := startHeir(t, following())
 	require.Empty(t, a.now().Stage)
 	a.forget()
@@ -84,6 +93,10 @@ func TestAnObjectAdoptsOnceItsInheritedClusterIsDeleted(t *testing.T) {
 }
 
 func TestADeletedInheritedClusterIsNotMadeAgainEmpty(t *testing.T) {
+	bubble.Run(t, testADeletedInheritedClusterIsNotMadeAgainEmpty)
+}
+
+func testADeletedInheritedClusterIsNotMadeAgainEmpty(t *testing.T) {
 	a := startHeir(t, map[string]any{})
 	a.forget()
 	a.respec(func(s *ClusterSpec) { s.Priority++ })
@@ -97,6 +110,10 @@ func TestADeletedInheritedClusterIsNotMadeAgainEmpty(t *testing.T) {
 }
 
 func TestANamesakeDoesNotPassForTheRestoreOfAnInheritedCluster(t *testing.T) {
+	bubble.Run(t, testANamesakeDoesNotPassForTheRestoreOfAnInheritedCluster)
+}
+
+func testANamesakeDoesNotPassForTheRestoreOfAnInheritedCluster(t *testing.T) {
 	for _, spec := range []map[string]any{{}, following()} {
 		a := startHeir(t, spec)
 		a.refusal.Store(fleet.Refuse(fleet.Invalid, "shop exists"))
@@ -108,6 +125,10 @@ func TestANamesakeDoesNotPassForTheRestoreOfAnInheritedCluster(t *testing.T) {
 }
 
 func TestAnAdoptedClusterThatIsDeletedBeforeItsObjectSawItIsNotMadeAgainEmpty(t *testing.T) {
+	bubble.Run(t, testAnAdoptedClusterThatIsDeletedBeforeItsObjectSawItIsNotMadeAgainEmpty)
+}
+
+func testAnAdoptedClusterThatIsDeletedBeforeItsObjectSawItIsNotMadeAgainEmpty(t *testing.T) {
 	a := &adopting{shop: startShop(t, following())}
 	cluster := a.object()
 	cluster.Status.show(api.Adoption{UID: "uid-shop", Stage: adoption.Adopted})
@@ -125,8 +146,7 @@ func TestANamesakeThatHasRecoveredDoesNotPassForTheRestore(t *testing.T) {
 			c.Generation, c.Opened, c.Losses = 2, 2, fleet.Losses{{Opened: 1, Override: 2, Voters: []fleet.VolumeID{c.Members[0].Volume}}}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			a := startHeir(t, map[string]any{"deletionPolicy": deleteData})
 			a.forget()
 			namesake := admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
@@ -138,11 +158,15 @@ func TestANamesakeThatHasRecoveredDoesNotPassForTheRestore(t *testing.T) {
 			require.True(t, isGone[corev1.Secret](a.server, "shop"))
 			a.delete()
 			require.False(t, a.bed.Record("shop").Deleting)
-		})
+		}))
 	}
 }
 
 func TestARestoredAdopteesObjectIsMadeAgain(t *testing.T) {
+	bubble.Run(t, testARestoredAdopteesObjectIsMadeAgain)
+}
+
+func testARestoredAdopteesObjectIsMadeAgain(t *testing.T) {
 	retired, unfenced := fleet.Refuse(fleet.NotFound, "shop exists"), fleet.Refuse(fleet.Invalid, "shop exists")
 	for name, c := range map[string]struct {
 		change  func(*fleet.Cluster)

@@ -13,9 +13,14 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 )
 
 func TestAnOverrideIsAcceptedOnlyIfItselfWasRecorded(t *testing.T) {
+	bubble.Run(t, testAnOverrideIsAcceptedOnlyIfItselfWasRecorded)
+}
+
+func testAnOverrideIsAcceptedOnlyIfItselfWasRecorded(t *testing.T) {
 	s := startShop(t, map[string]any{})
 	s.operators, s.authority = []string{s.bed.Address}, s.bed.Authority
 	s.bed.Find(admintest.Blocked("shop", fleet.NotFound, "z0r0m0", "z1r0m0", "z2r0m0"))

@@ -15,6 +15,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 )
 
 // startRoll returns a shop with a member on the machine "new", which has a release that "old" has yet to get, and a pass over those pods.
@@ -35,12 +36,20 @@ func startRoll(t *testing.T) (shop, func(world) corev1.PodCondition) {
 }
 
 func TestARollGoesOnOnceAMachinesOwnMembersAreBack(t *testing.T) {
+	bubble.Run(t, testARollGoesOnOnceAMachinesOwnMembersAreBack)
+}
+
+func testARollGoesOnOnceAMachinesOwnMembersAreBack(t *testing.T) {
 	_, pass := startRoll(t)
 	require.Equal(t, awaitingMembers, pass(worldWith(message.Degraded, "192.0.2.1")).Reason)
 	require.Equal(t, corev1.ConditionTrue, pass(worldWith(message.Healthy, "192.0.2.1")).Status)
 }
 
 func TestARollStopsThoughTheClustersHaveRegrownElsewhere(t *testing.T) {
+	bubble.Run(t, testARollStopsThoughTheClustersHaveRegrownElsewhere)
+}
+
+func testARollStopsThoughTheClustersHaveRegrownElsewhere(t *testing.T) {
 	s, pass := startRoll(t)
 	pass(worldWith(message.Degraded, "192.0.2.1"))
 	record, err := s.bed.Store.Get(t.Context(), "shop")
@@ -105,6 +114,10 @@ func replaced(remains ...fleet.Retired) func(*fleet.Cluster) {
 func (s shop) markUnwell() { s.editRecord(marked(fleet.Eviction{Unwell: true})) }
 
 func TestOnlyTheReleaseOnWhichAMemberFellSickIsStopped(t *testing.T) {
+	bubble.Run(t, testOnlyTheReleaseOnWhichAMemberFellSickIsStopped)
+}
+
+func testOnlyTheReleaseOnWhichAMemberFellSickIsStopped(t *testing.T) {
 	s, pass := startRoll(t)
 	s.markUnwell()
 	require.Equal(t, corev1.ConditionTrue, pass(worldWith(message.Healthy, "192.0.2.1")).Status)
@@ -130,7 +143,7 @@ func TestOnlyAMembersOwnFaultStopsARoll(t *testing.T) {
 		"it was replaced for its data":      {replaced(fleet.Retired{Why: damaged}), true},
 		"it was replaced for being unwell":  {replaced(fleet.Retired{Unwell: true}), true},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			s, pass := startRoll(t)
 			pass(worldWith(message.Degraded, "192.0.2.1"))
 			s.editRecord(test.change)
@@ -138,11 +151,15 @@ func TestOnlyAMembersOwnFaultStopsARoll(t *testing.T) {
 			gate := pass(worldWith(message.Healthy, "192.0.2.1"))
 			require.Equal(t, test.stops, gate.Reason == upgradeStopped, gate.Message)
 			require.Equal(t, !test.stops, gate.Status == corev1.ConditionTrue)
-		})
+		}))
 	}
 }
 
 func TestAMemberThatCrashesBeforeItsMachineIsSeenStopsARoll(t *testing.T) {
+	bubble.Run(t, testAMemberThatCrashesBeforeItsMachineIsSeenStopsARoll)
+}
+
+func testAMemberThatCrashesBeforeItsMachineIsSeenStopsARoll(t *testing.T) {
 	s, pass := startRoll(t)
 	s.editRecord(func(c *fleet.Cluster) { c.Members[0].Machine = "new-dbfeb4" })
 	before, after := worldWith(message.Degraded, "192.0.2.9"), worldWith(message.Healthy, "192.0.2.1")

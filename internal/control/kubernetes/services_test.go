@@ -6,11 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 	corev1 "k8s.io/api/core/v1"
+
+	"requorum/internal/lab/bubble"
 )
 
 func (s shop) service(name string) *corev1.Service { return stored[corev1.Service](s.server, name) }
 
 func TestAClustersServiceHasNoEndpointsOfItsOwn(t *testing.T) {
+	bubble.Run(t, testAClustersServiceHasNoEndpointsOfItsOwn)
+}
+
+func testAClustersServiceHasNoEndpointsOfItsOwn(t *testing.T) {
 	s := startShop(t, map[string]any{})
 	s.Domain = ClusterDomain("nameserver 192.0.2.10\nsearch etcd.svc.harbor.test svc.harbor.test harbor.test\noptions ndots:5\n", "etcd")
 	s.steps(2)
@@ -20,6 +26,10 @@ func TestAClustersServiceHasNoEndpointsOfItsOwn(t *testing.T) {
 }
 
 func TestAServiceKeepsItsEndpointsUntilItIsReleasedAndItsAddressForOldCaches(t *testing.T) {
+	bubble.Run(t, testAServiceKeepsItsEndpointsUntilItIsReleasedAndItsAddressForOldCaches)
+}
+
+func testAServiceKeepsItsEndpointsUntilItIsReleasedAndItsAddressForOldCaches(t *testing.T) {
 	s := startShop(t, map[string]any{})
 	s.steps(2)
 	old := s.service("shop")

@@ -9,11 +9,16 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/lab/known"
 )
 
 // The record is as the planner leaves it for a slow member, whether the release or the disk is at fault.
 func TestAMemberOnASlowDiskStopsNoRoll(t *testing.T) {
+	bubble.Run(t, testAMemberOnASlowDiskStopsNoRoll)
+}
+
+func testAMemberOnASlowDiskStopsNoRoll(t *testing.T) {
 	s, pass := startRoll(t)
 	pass(worldWith(message.Degraded, "192.0.2.1"))
 	s.editRecord(func(c *fleet.Cluster) {

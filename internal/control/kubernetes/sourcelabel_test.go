@@ -9,11 +9,16 @@ import (
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/lab/known"
 )
 
 // The stand-in for the operators has forgotten the source, as a rebuilt ledger has.
 func TestAnAdoptedObjectWithManyLabelsIsMadeAgainAfterARebuild(t *testing.T) {
+	bubble.Run(t, testAnAdoptedObjectWithManyLabelsIsMadeAgainAfterARebuild)
+}
+
+func testAnAdoptedObjectWithManyLabelsIsMadeAgainAfterARebuild(t *testing.T) {
 	madeAgain := func(count int) error {
 		labels, spec := fleet.Labels{}, map[string]any{}
 		for i := range count {

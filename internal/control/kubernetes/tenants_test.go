@@ -18,6 +18,7 @@ import (
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -44,6 +45,10 @@ func (s shop) problem() string {
 }
 
 func TestOneNameInThreeNamespacesIsThreeClusters(t *testing.T) {
+	bubble.Run(t, testOneNameInThreeNamespacesIsThreeClusters)
+}
+
+func testOneNameInThreeNamespacesIsThreeClusters(t *testing.T) {
 	home := startShop(t, map[string]any{})
 	red := home.tenant("red", map[string]any{"labels": map[string]any{"tier": "gold", namespaceLabel: "blue"}})
 	for name, s := range map[fleet.ClusterName]shop{"shop": home, "requorum-red--shop": red, "requorum-blue--shop": home.tenant("blue", map[string]any{})} {
@@ -67,6 +72,10 @@ func TestNoTwoNamespacesCanNameTheSameCluster(t *testing.T) {
 }
 
 func TestOnlyANamespaceWithTheFleetsLabelGetsNewClusters(t *testing.T) {
+	bubble.Run(t, testOnlyANamespaceWithTheFleetsLabelGetsNewClusters)
+}
+
+func testOnlyANamespaceWithTheFleetsLabelGetsNewClusters(t *testing.T) {
 	red := startShop(t, map[string]any{}).tenant("red", map[string]any{})
 	servedWith := func(label string) bool {
 		red.editNamespace(func(n *corev1.Namespace) { n.Labels[fleetLabel] = label })
@@ -82,6 +91,10 @@ func TestOnlyANamespaceWithTheFleetsLabelGetsNewClusters(t *testing.T) {
 }
 
 func TestARefusedObjectIsLetGoAfterItsNamespacesLabelIsTakenOff(t *testing.T) {
+	bubble.Run(t, testARefusedObjectIsLetGoAfterItsNamespacesLabelIsTakenOff)
+}
+
+func testARefusedObjectIsLetGoAfterItsNamespacesLabelIsTakenOff(t *testing.T) {
 	red := startShop(t, map[string]any{}).tenant("red", map[string]any{"deletionPolicy": deleteData, "compaction": "0s"})
 	require.NotEmpty(t, red.problem())
 	red.editNamespace(func(n *corev1.Namespace) { n.Labels = nil })
@@ -92,6 +105,10 @@ func TestARefusedObjectIsLetGoAfterItsNamespacesLabelIsTakenOff(t *testing.T) {
 }
 
 func TestALaterNamespaceOfTheSameNameGetsNoClusterUnasked(t *testing.T) {
+	bubble.Run(t, testALaterNamespaceOfTheSameNameGetsNoClusterUnasked)
+}
+
+func testALaterNamespaceOfTheSameNameGetsNoClusterUnasked(t *testing.T) {
 	red := startShop(t, map[string]any{}).tenant("red", map[string]any{})
 	require.Empty(t, red.problem())
 	uid := red.object().Status.UID
@@ -120,6 +137,10 @@ func TestALaterNamespaceOfTheSameNameGetsNoClusterUnasked(t *testing.T) {
 }
 
 func TestATenantAdoptsOnlyIfAllowedAndWithItsOwnSecret(t *testing.T) {
+	bubble.Run(t, testATenantAdoptsOnlyIfAllowedAndWithItsOwnSecret)
+}
+
+func testATenantAdoptsOnlyIfAllowedAndWithItsOwnSecret(t *testing.T) {
 	home := startShop(t, map[string]any{})
 	red := home.tenant("red", map[string]any{"adopt": map[string]any{"from": []any{"http://192.0.2.1:2379"}, "secretName": "old"}})
 	for _, s := range []shop{home, red} {

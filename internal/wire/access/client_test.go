@@ -17,14 +17,16 @@ import (
 
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
 func listen(t *testing.T) net.Listener {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := kernel.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = l.Close() })
 	return l
@@ -50,6 +52,10 @@ func clientOf(t *testing.T, bed *admintest.Bed, operators ...string) *access.Cli
 }
 
 func TestSilentOperatorsAreSkipped(t *testing.T) {
+	bubble.Run(t, testSilentOperatorsAreSkipped)
+}
+
+func testSilentOperatorsAreSkipped(t *testing.T) {
 	bed := admintest.Start(t)
 	view, err := clientOf(t, bed, listen(t).Addr().String(), listen(t).Addr().String(), bed.Address).Overview(t.Context())
 	require.NoError(t, err)
@@ -57,6 +63,10 @@ func TestSilentOperatorsAreSkipped(t *testing.T) {
 }
 
 func TestASteadyClientStaysWithOneOperatorWhileItAnswers(t *testing.T) {
+	bubble.Run(t, testASteadyClientStaysWithOneOperatorWhileItAnswers)
+}
+
+func testASteadyClientStaysWithOneOperatorWhileItAnswers(t *testing.T) {
 	bed := admintest.Start(t)
 	var failing atomic.Value
 	named := func(id fleet.OperatorID) string {
@@ -98,8 +108,7 @@ func TestWhatTheFirstOperatorDoesDecidesWhetherASecondIsAsked(t *testing.T) {
 		"fails":   {func(context.Context) error { return errors.New("no ledger") }, 2, ""},
 		"refuses": {func(context.Context) error { return fleet.Refuse(fleet.Mismatch, "no") }, 1, fleet.Mismatch},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, bubble.Subtest(func(t *testing.T) {
 			var calls atomic.Int32
 			mount := func(mux *http.ServeMux) {
 				api.Prioritize.Handle(mux, func(ctx context.Context, _ api.PriorityRequest) (rpc.None, error) {
@@ -114,11 +123,15 @@ func TestWhatTheFirstOperatorDoesDecidesWhetherASecondIsAsked(t *testing.T) {
 			require.Equal(t, c.reason, fleet.ReasonOf(err))
 			require.Equal(t, c.reason == "", err == nil, err)
 			require.Equal(t, c.calls, calls.Load())
-		})
+		}))
 	}
 }
 
 func TestAnotherFleetsOperatorIsNotTakenForADeadOne(t *testing.T) {
+	bubble.Run(t, testAnotherFleetsOperatorIsNotTakenForADeadOne)
+}
+
+func testAnotherFleetsOperatorIsNotTakenForADeadOne(t *testing.T) {
 	bed, other, closed := admintest.Start(t), admintest.Start(t), listen(t)
 	_, err := clientOf(t, bed, other.Address).Overview(t.Context())
 	require.ErrorContains(t, err, "don't accept each other")
@@ -130,6 +143,10 @@ func TestAnotherFleetsOperatorIsNotTakenForADeadOne(t *testing.T) {
 }
 
 func TestConcurrentCallsLeaveOneTenantKey(t *testing.T) {
+	bubble.Run(t, testConcurrentCallsLeaveOneTenantKey)
+}
+
+func testConcurrentCallsLeaveOneTenantKey(t *testing.T) {
 	bed := admintest.Start(t)
 	bed.Add(admintest.Healthy("billing"))
 	client := clientOf(t, bed, bed.Address)
@@ -159,6 +176,10 @@ func TestConcurrentCallsLeaveOneTenantKey(t *testing.T) {
 }
 
 func TestOnlyAnOldCertificateIsRenewed(t *testing.T) {
+	bubble.Run(t, testOnlyAnOldCertificateIsRenewed)
+}
+
+func testOnlyAnOldCertificateIsRenewed(t *testing.T) {
 	bed := admintest.Start(t)
 	var signed atomic.Int32
 	fresh := *bed.Authority

@@ -22,6 +22,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -106,7 +107,7 @@ func (c *Client) follows(ctx context.Context, record fleet.Cluster) (bool, error
 
 // reach says why no connection can be made, which etcd's client would report only as a time-out.
 func reach(ctx context.Context, endpoint string) error {
-	conn, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", strings.TrimPrefix(endpoint, "https://"))
+	conn, err := kernel.DialWith(ctx, &net.Dialer{Timeout: probeTimeout}, strings.TrimPrefix(endpoint, "https://"))
 	if err != nil {
 		return err
 	}

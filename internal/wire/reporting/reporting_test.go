@@ -2,7 +2,6 @@ package reporting_test
 
 import (
 	"maps"
-	"net"
 	"net/http"
 	"sync"
 	"testing"
@@ -12,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/reporting"
 	"requorum/internal/wire/rpc"
@@ -53,7 +54,7 @@ func startOn(t *testing.T, lineless bool) *pair {
 		require.NoError(t, err)
 		return creds
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := kernel.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	p, mux, began := &pair{t: t, lineless: lineless, calls: map[string]int{}}, http.NewServeMux(), time.Now()
 	receiver := &reporting.Receiver{Lines: new(rpc.Lines), Calls: mux, Take: func(_ fleet.MachineID, r api.Report) api.ReportAck {
@@ -147,7 +148,10 @@ func (p *pair) agree() {
 }
 
 func TestOneLineCarriesEveryReportForAsLongAsBothEndsLive(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testOneLineCarriesEveryReportForAsLongAsBothEndsLive)
+}
+
+func testOneLineCarriesEveryReportForAsLongAsBothEndsLive(t *testing.T) {
 	p, began := start(t), time.Now()
 	p.await(func() bool { return time.Since(began) > 3*rpc.LineSilence/2 && p.reports > 100 })
 	p.agree()
@@ -155,14 +159,20 @@ func TestOneLineCarriesEveryReportForAsLongAsBothEndsLive(t *testing.T) {
 }
 
 func TestOverAPathWithNoLinesEachReportIsACall(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testOverAPathWithNoLinesEachReportIsACall)
+}
+
+func testOverAPathWithNoLinesEachReportIsACall(t *testing.T) {
 	p := startOn(t, true)
 	p.await(func() bool { return p.reports > 10 })
 	p.agree()
 }
 
 func TestAnOperatorThatForgetsIsToldEverythingAgain(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testAnOperatorThatForgetsIsToldEverythingAgain)
+}
+
+func testAnOperatorThatForgetsIsToldEverythingAgain(t *testing.T) {
 	p := start(t)
 	p.await(func() bool { return p.reports > 10 })
 	p.locked(func() { p.got = nil })
@@ -170,7 +180,10 @@ func TestAnOperatorThatForgetsIsToldEverythingAgain(t *testing.T) {
 }
 
 func TestASenderAtRestLeavesOutOnlyEmptyReports(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testASenderAtRestLeavesOutOnlyEmptyReports)
+}
+
+func testASenderAtRestLeavesOutOnlyEmptyReports(t *testing.T) {
 	p, reports, asked := start(t), 0, 0
 	p.await(func() bool { return p.reports > 0 })
 	p.locked(func() { p.rest, p.got = true, nil })
@@ -188,7 +201,10 @@ func TestASenderAtRestLeavesOutOnlyEmptyReports(t *testing.T) {
 }
 
 func TestALineThatIsNotReadIsGivenUp(t *testing.T) {
-	t.Parallel()
+	bubble.Parallel(t, testALineThatIsNotReadIsGivenUp)
+}
+
+func testALineThatIsNotReadIsGivenUp(t *testing.T) {
 	p, stalled, before := start(t), make(chan struct{}), 0
 	p.await(func() bool { return p.reports > 10 })
 	p.locked(func() { p.stalled, before = stalled, p.calls[api.OpenLine.Path] })
@@ -198,6 +214,10 @@ func TestALineThatIsNotReadIsGivenUp(t *testing.T) {
 }
 
 func TestFramesSurviveAndAShortOneIsRefused(t *testing.T) {
+	bubble.Run(t, testFramesSurviveAndAShortOneIsRefused)
+}
+
+func testFramesSurviveAndAShortOneIsRefused(t *testing.T) {
 	require.NoError(t, quick.Check(func(echo int64, hint, other api.VolumeHint, gone fleet.VolumeID) bool {
 		later := hint
 		later.Floor, later.Bytes, later.Latency, other.Volume = other.Floor, other.Bytes, other.Latency, hint.Volume
@@ -219,6 +239,10 @@ func TestFramesSurviveAndAShortOneIsRefused(t *testing.T) {
 }
 
 func TestAFrameThatNamesAHintThatNeverCameIsRefused(t *testing.T) {
+	bubble.Run(t, testAFrameThatNamesAHintThatNeverCameIsRefused)
+}
+
+func testAFrameThatNamesAHintThatNeverCameIsRefused(t *testing.T) {
 	_, err := new(api.ReportReader).Read([]byte{0x22, 2, 0x08, 7}, nil)
 	require.Equal(t, fleet.Invalid, fleet.ReasonOf(err))
 }

@@ -98,6 +98,16 @@ func (c *Client) Events(ctx context.Context, name string) ([]Event, error) {
 	return list.Events, err
 }
 
+// Upgrade returns the fleet's version and, if that is behind, the parts that it waits for.
+func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
+	return do[Upgrade](ctx, c, request{method: http.MethodGet, path: "upgrade"})
+}
+
+// FinishUpgrade raises the fleet's version, which ends the way back to the last release. Only an admin may.
+func (c *Client) FinishUpgrade(ctx context.Context, req FinishRequest) (Upgrade, error) {
+	return change[Upgrade](ctx, c, request{method: http.MethodPost, path: "upgrade/finish", body: req})
+}
+
 func pathOf(name string) string { return "clusters/" + url.PathEscape(name) }
 
 type request struct {

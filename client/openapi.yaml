@@ -76,6 +76,28 @@ paths:
           description: The last 20 changes to each cluster and the last 200 to the fleet, from the oldest.
           content: {application/json: {schema: {$ref: "#/components/schemas/EventList"}}}
         default: {$ref: "#/components/responses/Error"}
+  /upgrade:
+    get:
+      operationId: getUpgrade
+      responses:
+        "200":
+          description: The fleet's version and, if that is behind, the parts that it waits for.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /upgrade/finish:
+    post:
+      operationId: finishUpgrade
+      description: >-
+        Raises the fleet's version, which ends the way back to the last release. It gets 409 while any part runs
+        an older release, or does not answer. Only an admin may.
+      parameters: [{$ref: "#/components/parameters/Ticket"}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/FinishRequest"}}}
+      responses:
+        "200":
+          description: The fleet's version has been raised, now or earlier.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
+        default: {$ref: "#/components/responses/Error"}
   /tickets:
     post:
       operationId: drawTicket
@@ -174,6 +196,26 @@ components:
       required: [ticket]
       properties:
         ticket: {type: string}
+    Upgrade:
+      type: object
+      required: [fleetVersion, release, due, older, silent]
+      properties:
+        fleetVersion: {type: string, description: "The oldest release that may run in the fleet, such as 0.1. It only rises."}
+        release: {type: string, description: That of the operator which answers.}
+        due: {type: boolean, description: "The fleet's version is behind, and every part runs the release."}
+        older: {type: array, items: {$ref: "#/components/schemas/Part"}, description: The parts that run an older release.}
+        silent: {type: array, items: {$ref: "#/components/schemas/Part"}, description: The parts that did not answer.}
+    Part:
+      type: object
+      required: [kind, name]
+      properties:
+        kind: {type: string, description: "operator, machine, member or gateway"}
+        name: {type: string}
+    FinishRequest:
+      type: object
+      properties:
+        version: {type: string, description: "The version to raise the fleet's to. By default it is the operator's release."}
+        confirmStopped: {type: boolean, description: The parts that don't answer are known to be off.}
     Error:
       type: object
       required: [reason, detail]

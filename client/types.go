@@ -85,6 +85,32 @@ type Ticket struct {
 	Ticket string `json:"ticket"`
 }
 
+// Upgrade is how far a fleet has come towards the release of the operator that answers.
+type Upgrade struct {
+	// FleetVersion is the oldest release that may run in the fleet, such as "0.1". It only rises.
+	FleetVersion string `json:"fleetVersion"`
+	Release      string `json:"release"`
+	// Due is set if FleetVersion is behind, and every part runs Release.
+	Due bool `json:"due"`
+	// Older are the parts that run an older release, and Silent those that did not say.
+	Older  []Part `json:"older"`
+	Silent []Part `json:"silent"`
+}
+
+// Part is an operator, a machine, a member or a gateway.
+type Part struct {
+	Kind string `json:"kind"`
+	Name string `json:"name"`
+}
+
+// FinishRequest says how to finish an upgrade.
+type FinishRequest struct {
+	// Version is the one to raise the fleet's to. By default it is the operator's release.
+	Version string `json:"version,omitempty"`
+	// ConfirmStopped is the caller's word that the parts which don't answer are off.
+	ConfirmStopped bool `json:"confirmStopped,omitempty"`
+}
+
 // Error is an operator's refusal, or its failure to do the work.
 type Error struct {
 	// Status is the HTTP status. With 503 a change may still take effect, and is safe to repeat.

@@ -59,6 +59,7 @@ func controllerCommand() *cobra.Command {
 	cmd.Flags().StringVar(&c.Namespace, "namespace", "", "the fleet's")
 	cmd.Flags().StringSliceVar(&c.OperatorZones, "operator-zones", nil, "the zones that have an operator")
 	cmd.Flags().BoolVar(&c.TenantNamespaces, "tenant-namespaces", false, "also serve the namespaces that are labelled for this fleet")
+	cmd.Flags().TextVar(&c.FleetVersion, "fleet-version", c.FleetVersion, "raise the fleet's version to this, once every part runs that release")
 	cmd.Flags().BoolVar(&c.ReleaseClusterIPs, "release-cluster-ips", false, "turn the clusters' Services that have IP addresses into names")
 	return cmd
 }

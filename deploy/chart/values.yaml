@@ -3,6 +3,10 @@ image: localhost/requorum:dev
 imagePullPolicy: IfNotPresent
 imagePullSecrets: []
 
+# Set it to "0.2" to finish an upgrade from 0.1, as `requorum upgrade finish` does. The fleet's version is then raised as
+# soon as every part runs that release, and there is no way back. A new fleet begins at the newest version, and needs none.
+fleetVersion: ""
+
 # For every pod. With none, the chart makes a class of its own, of 1000000.
 priorityClassName: ""
 

@@ -12,7 +12,6 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"syscall"
 
@@ -21,6 +20,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/member"
+	"requorum/internal/wire/api"
 )
 
 // The exit codes that scripts rely on.
@@ -52,7 +52,7 @@ var sections = []struct {
 	{"See what is happening:", []string{"status", "list", "explain", "plan", "console", "whatif"}},
 	{"Act in an incident:", []string{"override", "diff", "keep", "prioritize", "pause", "resume", "ledger"}},
 	{"Check afterwards:", []string{"verify", "report", "events", "audit", "overrides", "salvage"}},
-	{"Change the fleet:", []string{"apply", "export", "adopt", "import", "backup", "backups", "restore", "delete", "erase", "store", "replace", "maintenance", "drain", "undrain", "credentials", "revoke"}},
+	{"Change the fleet:", []string{"apply", "export", "adopt", "import", "backup", "backups", "restore", "delete", "erase", "store", "upgrade", "replace", "maintenance", "drain", "undrain", "credentials", "revoke"}},
 	{"Any stopped etcd, with no fleet:", []string{"inspect", "rescue", "unseal"}},
 	{"Break a local fleet:", []string{"sim", "drill"}},
 	{"Run one part:", []string{"operator", "agent", "member", "gateway"}},
@@ -175,11 +175,6 @@ func refuseUnknownSubcommands(c *cobra.Command) *cobra.Command {
 	return c
 }
 
-// buildVersion relies on the go command, which stamps the tag or the commit that it builds.
 func buildVersion() string {
-	own := "(devel)"
-	if info, ok := debug.ReadBuildInfo(); ok {
-		own = cmp.Or(info.Main.Version, own)
-	}
-	return fmt.Sprintf("%s (etcd %s, %s)", own, version.Version, runtime.Version())
+	return fmt.Sprintf("%s (etcd %s, %s)", api.Release(), version.Version, runtime.Version())
 }

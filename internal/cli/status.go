@@ -203,6 +203,9 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 	} else if s.Release != "" {
 		facts.row("Release", s.Release)
 	}
+	if u := s.Upgrade; u != nil && u.FleetVersion < u.Release {
+		facts.row("Fleet version", g.describeUpgrade(*u))
+	}
 	if len(s.Paused) > 0 {
 		facts.row("Paused", firstFew(slices.Sorted(maps.Keys(s.Paused)), namesShown))
 	}

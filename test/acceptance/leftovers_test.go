@@ -32,6 +32,11 @@ var smallHostsFlags = []string{"--lease", "2s", "--backup-every", "0"}
 // onSmallHosts takes a thousand ports, from the given one.
 func onSmallHosts(t *testing.T, port int) smallHosts {
 	u, host, sites := onHosts(t)
+	return u.startSmallHosts(host, sites, port)
+}
+
+func (u user) startSmallHosts(host, sites string, port int) smallHosts {
+	t := u.t
 	h := smallHosts{user: u, store: t.TempDir(), operator: filepath.Join(u.dir, "operators", "op0"), stop: map[string]func(){}}
 	u.run("init", "--operator", fmt.Sprint("a=", host, ":", port), "--backup-url", h.store, "--endpoint", host+":{port}")
 	h.stop[h.operator] = u.serve(h.operator, smallHostsFlags...)

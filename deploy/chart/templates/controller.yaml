@@ -29,6 +29,9 @@ spec:
             - {{ print "--operator-zones=" (include "requorum.operatorZones" .) | quote }}
             - --tenant-namespaces={{ .Values.tenantNamespaces | default false }}
             - --release-cluster-ips={{ .Values.gateway.releaseClusterIPs | default false }}
+            {{- with .Values.fleetVersion }}
+            - {{ print "--fleet-version=" . | quote }}
+            {{- end }}
           env: [{name: REQUORUM_DIR, value: /tmp/fleet}, {{ include "requorum.namespace" . }}]
           resources: {{ toJson .Values.controller.resources }}
           volumeMounts: [{name: tmp, mountPath: /tmp}]

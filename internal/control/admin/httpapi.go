@@ -36,6 +36,8 @@ func (s *Server) routes() map[string]route {
 		"DELETE /api/v1/clusters/{name}":            {api.Delete.Admit, s.deleteCluster},
 		"POST /api/v1/clusters/{name}/certificates": {api.AdmitTenant.Admit, s.certify},
 		"GET /api/v1/events":                        {api.ListEvents.Admit, s.getEvents},
+		"GET /api/v1/upgrade":                       {api.GetUpgrade.Admit, s.getUpgrade},
+		"POST /api/v1/upgrade/finish":               {api.FinishUpgrade.Admit, s.postFinish},
 		"POST /api/v1/tickets":                      {api.DrawTicket.Admit, s.postTicket},
 	}
 }

@@ -33,7 +33,7 @@ func TestTheOpenAPIFileHasEveryRouteAndField(t *testing.T) {
 
 	types := []any{
 		client.Spec{}, client.Status{}, client.Cluster{}, client.ClusterList{}, client.CertificateRequest{}, client.Certificate{},
-		client.Event{}, client.EventList{}, client.Ticket{}, client.Error{},
+		client.Event{}, client.EventList{}, client.Ticket{}, client.Error{}, client.Upgrade{}, client.Part{}, client.FinishRequest{},
 	}
 	require.Len(t, file.Components.Schemas, len(types))
 	for _, value := range types {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"requorum/internal/control/ledger"
+	"requorum/internal/control/upgrade"
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -62,6 +63,8 @@ type Deps struct {
 	Expired func() []fleet.MachineID
 	// Credentials are the operator's, and know who was revoked.
 	Credentials *pki.Credentials
+	// Upgrade knows which releases run in the fleet.
+	Upgrade *upgrade.Watch
 	// Callers is what Guard has seen.
 	Callers *Callers
 	// LendBackups lets a machine use the backups under some names until end is called.
@@ -117,6 +120,8 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.SucceedFleet.Handle(mux, s.succeedFleet)
 	api.Drain.Handle(mux, s.drain)
 	s.mountMaintenance(mux)
+	api.GetUpgrade.Handle(mux, s.upgradeNow)
+	api.FinishUpgrade.Handle(mux, s.finishUpgrade)
 	api.Revoke.Handle(mux, s.revokeAlone)
 	api.RevokeWithClients.Handle(mux, s.revokeWithClients)
 	api.ListCallers.Handle(mux, deps.Callers.list)

@@ -29,6 +29,7 @@ func (s *Server) status(ctx context.Context, req api.StatusRequest) (api.Status,
 	terrainOf(view, s.Inspector.Floors).expose(view.Clusters, records)
 	status := summarize(view, records, s.Store.CachedSettings(), past, now)
 	status.Concentration, status.Release = s.Setup.Operators.Concentration(), api.Release()
+	status.Upgrade = new(s.Upgrade.Last())
 	status.Unrestorable, status.CertificatesEnd = s.unrestorable(), s.noteCertificateEnds(view.Clusters)
 	if _, fault := s.Backups.Conditional(); fault != nil {
 		status.StoreBreaksNoTie = fault.Error()

@@ -59,6 +59,8 @@ type Controller struct {
 	TenantNamespaces bool
 	// ReleaseClusterIPs turns the clusters' Services that have IP addresses into names.
 	ReleaseClusterIPs bool
+	// FleetVersion is what the fleet's version is raised to, once every part runs that release.
+	FleetVersion fleet.Version
 	// Dir gets an admin's credentials, for the controller and for commands that people run in its pod.
 	Dir string
 
@@ -99,7 +101,7 @@ func (c *Controller) Run(ctx context.Context, config *rest.Config) error {
 		wait.NonSlidingUntilWithContext(ctx, func(ctx context.Context) { c.pass(ctx, news) }, passEvery)
 		return nil
 	})
-	if err := errors.Join(m.Add(follow), c.addReconcilers(m, news)); err != nil {
+	if err := errors.Join(m.Add(follow), m.Add(manager.RunnableFunc(c.raiseVersion)), c.addReconcilers(m, news)); err != nil {
 		return err
 	}
 	return m.Start(ctx)

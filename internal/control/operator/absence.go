@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 
+	"requorum/internal/control/upgrade"
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
@@ -22,6 +23,8 @@ func whyUnanswered(err error, process string) string {
 	switch {
 	case rpc.BadCertificate(err):
 		return "a certificate is refused, so check the clocks and the credentials"
+	case errors.Is(err, upgrade.ErrTooOld):
+		return "it is kept out until it runs release " + fleet.NewestVersion.String()
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return "the host answers, but its " + process + " is not running"
 	}

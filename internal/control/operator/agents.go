@@ -64,6 +64,14 @@ func (o *Operator) grantLease(ctx context.Context, request api.LeaseRequest) (ap
 	return grant, nil
 }
 
+// admitReport ends the line of a machine whose release has become too old since it opened that.
+func (o *Operator) admitReport(ctx context.Context, from fleet.MachineID, r api.Report) error {
+	if err := o.releases.KeepsOut(from); err != nil || o.FrontReports == nil {
+		return err
+	}
+	return o.FrontReports(ctx, from, r)
+}
+
 // fellows adds the agents of a cluster's other members.
 func (o *Operator) fellows(agents []string, c fleet.Cluster, of fleet.VolumeID) []string {
 	for _, m := range c.Members {

@@ -21,6 +21,7 @@ import (
 	"requorum/internal/control/admin"
 	"requorum/internal/control/adopter"
 	"requorum/internal/control/ledger"
+	"requorum/internal/control/upgrade"
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
@@ -109,6 +110,7 @@ type Operator struct {
 	queues    *queues
 	crew      *crew
 	wardens   wardens
+	releases  upgrade.Watch
 	visits    visits
 	adopter   atomic.Pointer[adopter.Adopter]
 
@@ -147,6 +149,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer o.store.Close()
 
 	group, ctx := errgroup.WithContext(ctx)
+	o.releases = upgrade.Watch{Self: o.id, Peers: cfg.Peers, Ledger: o.store, Scheduler: cfg.Scheduler, Agents: cfg.Agents, Operators: rpc.NewClient(cfg.Credentials, pki.Operator)}
 	o.crew = newCrew(ctx, o)
 	o.inventory = newInventory(cfg.Scheduler, o.store.Each, o.crew.wake)
 	o.inventory.shown = o.store.ObserveVolumes
@@ -160,8 +163,9 @@ func Run(ctx context.Context, cfg Config) error {
 
 	mux := http.NewServeMux()
 	cfg.Lines.NameOf, cfg.Lines.StuckAfter = o.inventory.machineAt, 4*api.ReportEvery
-	reports := &reporting.Receiver{Take: o.takeReport, Lines: cfg.Lines, Front: cfg.FrontReports}
+	reports := &reporting.Receiver{Take: o.takeReport, Lines: cfg.Lines, Front: o.admitReport}
 	reports.Mount(mux)
+	o.releases.Mount(mux)
 	api.RenewLease.Handle(mux, o.grantLease)
 	api.RaiseLeaseBound.Handle(mux, o.raiseLeaseBound)
 	api.JudgeMirrors.Handle(mux, o.judgeMirrors)
@@ -177,7 +181,7 @@ func Run(ctx context.Context, cfg Config) error {
 	api.VerifyBackups.Handle(mux, o.verifyBackups)
 	api.AskOwner.Handle(mux, o.assessHere)
 	setup := api.Setup{Operators: cfg.Zones, Lease: cfg.Lease, BackupURL: cfg.Backups.URL, BackupEvery: cfg.Backups.Every, BackupKeep: cfg.Backups.Keep}
-	deps := admin.Deps{Setup: setup, OperatorAddresses: cfg.Peers, Credentials: cfg.Credentials, Callers: &o.callers, Backups: o.backups, BackUp: o.backUpNow, ArchiveAll: o.archiveAll, LendBackups: access.lend, Unrestorable: o.unrestorable, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Sight: o.hints.sightAt, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
+	deps := admin.Deps{Setup: setup, Upgrade: &o.releases, OperatorAddresses: cfg.Peers, Credentials: cfg.Credentials, Callers: &o.callers, Backups: o.backups, BackUp: o.backUpNow, ArchiveAll: o.archiveAll, LendBackups: access.lend, Unrestorable: o.unrestorable, Store: o.store, Authority: cfg.Authority, Scheduler: cfg.Scheduler, Inspector: o, Sight: o.hints.sightAt, Members: cfg.Members, Agents: rpc.NewClient(cfg.Credentials, pki.Agent)}
 	if resident, ok := cfg.Scheduler.(Resident); ok {
 		deps.Expired = resident.Expired
 		resident.Mount(mux)
@@ -192,7 +196,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	reports.Calls = handler
 	go cfg.Credentials.Dir.KeepFresh(ctx, cfg.Authority.Signer(cfg.Credentials.Identity, cfg.Credentials.Hosts...))
-	group.Go(func() error { return rpc.Serve(ctx, calls, cfg.Credentials, handler) })
+	group.Go(func() error { return rpc.Serve(ctx, calls, cfg.Credentials, o.releases.Guard(handler)) })
+	group.Go(func() error { return o.releases.Run(ctx) })
 	group.Go(func() error { return rpc.Serve(ctx, metrics, cfg.Credentials, deps.Guard(admin.Metrics(deps))) })
 	for _, loop := range []func(context.Context){
 		func(ctx context.Context) { people.Sample(ctx, o.glance, o.crew.turns.backlog) },

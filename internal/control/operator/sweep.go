@@ -90,6 +90,9 @@ func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
 func (h *hints) probe(ctx context.Context, machine scheduling.Machine) {
 	began, outcome := time.Now(), detect.NoAnswer
 	r, err := within(ctx, h.timing().ProbeLimit(), func(ctx context.Context) (api.Report, error) { return h.insist(ctx, machine.Agent) })
+	if err == nil { // a machine that is kept out still answers, and must count as silent
+		err = h.o.releases.KeepsOut(machine.ID)
+	}
 	if err == nil {
 		h.takeHints(machine.ID, r, time.Since(began) < maxReportAge)
 		outcome = detect.Answered

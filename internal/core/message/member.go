@@ -8,6 +8,8 @@ import (
 
 // MemberState is a running member's view.
 type MemberState struct {
+	// Release is that of the member's program. It is set even before etcd runs.
+	Release fleet.Version `json:"release,omitzero"`
 	// Booted is false until etcd runs; the rest is then zero.
 	Booted bool `json:"booted"`
 	// At is when a member that its agent follows was in this state.

@@ -72,11 +72,11 @@ func (m *member) controlCalls() http.Handler {
 func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	if !m.isBooted() {
 		toiling := m.log.Load() != nil && m.pulse.toils(m.node)
-		return message.MemberState{Mirrors: m.mirrors(), ShutBy: m.shutBy(), Toiling: toiling, BootWork: bootWork()}, m.expect(id)
+		return message.MemberState{Release: fleet.NewestVersion, Mirrors: m.mirrors(), ShutBy: m.shutBy(), Toiling: toiling, BootWork: bootWork()}, m.expect(id)
 	}
 	now := m.standing()
 	s := message.MemberState{
-		Booted: true, Leader: now.leader, Leased: now.leased, Membership: now.membership, Term: fleet.Term(m.node.Term()),
+		Release: fleet.NewestVersion, Booted: true, Leader: now.leader, Leased: now.leased, Membership: now.membership, Term: fleet.Term(m.node.Term()),
 		Commit: fleet.Index(m.node.CommittedIndex()), Applied: fleet.Index(m.node.AppliedIndex()),
 	}
 	if s.Applied == 0 { // etcd counts only what this process has applied, and a joiner's log may have nothing to replay

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"runtime/debug"
 	"sync"
@@ -12,12 +13,16 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// Release is this program's version.
+// Release is this program's number and, if the go command has stamped that, the commit that it was built from: 0.2+1a2b3c4d.
 var Release = sync.OnceValue(func() string {
 	if build, ok := debug.ReadBuildInfo(); ok {
-		return build.Main.Version
+		for _, setting := range build.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("%s+%.8s", fleet.NewestVersion, setting.Value)
+			}
+		}
 	}
-	return "unknown"
+	return fleet.NewestVersion.String()
 })
 
 // CommandTooOld refuses an order that only a command from before release 0.1 gives. Such a command could lose a

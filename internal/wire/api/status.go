@@ -44,6 +44,8 @@ type Status struct {
 	// Release is this operator's. Outdated counts the voters that have yet to be restarted after an upgrade.
 	Release  string `json:"release,omitempty"`
 	Outdated int    `json:"outdated,omitempty"`
+	// Upgrade has the fleet's version, and what that waits for if it is behind. It may be some seconds old.
+	Upgrade *Upgrade `json:"upgrade,omitempty"`
 	// FailedUpgrades is as in Overview.
 	FailedUpgrades []fleet.ClusterName `json:"failedUpgrades,omitempty"`
 	// Unproved are those that still serve, though a rebuilt ledger can't prove their state and gives them no new lease.

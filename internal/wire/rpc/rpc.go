@@ -38,7 +38,7 @@ const (
 )
 
 // ErrNoSuchCall is the answer of a server that does not have a method.
-var ErrNoSuchCall = errors.New("it is another release of Requorum, or another part")
+var ErrNoSuchCall = errors.New("it runs another release of Requorum, or is another part")
 
 // None is an empty request or reply.
 type None struct{}
@@ -141,7 +141,7 @@ func (m Method[Req, Reply]) post(ctx context.Context, c *http.Client, addr strin
 	if err != nil {
 		return nil, err
 	}
-	request.Header = header
+	request.Header, header[releaseHeader] = header, ownRelease
 	if m.short && !m.direct {
 		header.Set(shortHeader, "1")
 	}

@@ -19,6 +19,7 @@ import (
 
 	"requorum/internal/control/admin"
 	"requorum/internal/control/ledger"
+	"requorum/internal/control/upgrade"
 	"requorum/internal/core/fence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -84,6 +85,7 @@ func Start(t testing.TB, changes ...func(*api.Setup)) *Bed {
 	require.NoError(t, deps.Backups.Mark(t.Context()))
 	b.Backups, b.Mux = deps.Backups, mux
 	deps.BackUp, deps.Callers = b.world.backUp, new(admin.Callers)
+	deps.Upgrade = &upgrade.Watch{Self: "op0", Ledger: b.Store, Scheduler: b.world, Agents: deps.Agents}
 	b.Server = admin.Mount(mux, deps)
 	metrics := admin.Metrics(deps)
 	mux.Handle("/metrics", metrics)

@@ -10,7 +10,7 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// An adoption's logins are kept beside its record, and written with it, since an operator of release ddde32ba would stop at that field.
+// An adoption's logins are kept beside its record, and written with it, since an operator of release 0.1 would stop at that field.
 const loginsPrefix = "logins/"
 
 type adoptionLogins struct {

@@ -7,7 +7,7 @@ import (
 	"requorum/internal/core/place"
 )
 
-// anchorKey is one that release ddde32ba does not read.
+// anchorKey has the ledger's place.Anchor.
 const anchorKey = "anchor"
 
 // anchor writes the next record of the store's duty, if there is one.

@@ -283,7 +283,7 @@ func (c *confirmation) recordStart(ctx context.Context, v view) error {
 		follows = append(follows, &pb.Compare{Key: []byte(startsKey), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: v.starts}})
 	}
 	// An ID that a lost reply has put on record is used again. It still names only this history.
-	id := max(c.epoch, h.Epoch()).StartID(h.Floor().Rebuilds().StartID(c.start))
+	id := fleet.StartID{Epoch: max(c.epoch, h.Epoch()), Rebuilds: h.Floor().Rebuilds(), Name: c.start}
 	starts := append(slices.Clone(h.Starts[max(0, len(h.Starts)+1-maxStarts):]), fleet.LedgerStart{ID: id})
 	also := &pb.TxnRequest{Compare: follows}
 	if founded := c.store.replica.notes.get().Founded; len(h.Starts) == 0 && founded != 0 {

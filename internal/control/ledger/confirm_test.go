@@ -104,6 +104,10 @@ func (b *heldBed) serve(name string, m *machine) string {
 	l, err := kernel.Listen(b.host + ":0")
 	require.NoError(b.t, err)
 	api.RaiseLedgerFloor.Handle(mux, m.raise)
+	api.HoldLedger.Handle(mux, func(ctx context.Context, req api.HoldRequest) (held api.Holding, err error) { // it keeps only the floor
+		held.Floor, err = m.raise(ctx, req.History)
+		return held, err
+	})
 	go rpc.Serve(b.t.Context(), l, b.credentials(pki.Agent, name), mux) //nolint:errcheck // it ends with the test
 	return l.Addr().String()
 }

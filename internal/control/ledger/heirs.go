@@ -11,7 +11,7 @@ import (
 	"requorum/internal/wire/beat"
 )
 
-// heirsKey is one that release 9e8158b does not read.
+// heirsKey has the operators that may take the ledger over.
 const heirsKey = "heirs"
 
 // keepBeating checks the ledger against the floors four times a second. Its leader then tells the holders that it has a quorum.
@@ -52,7 +52,7 @@ func (c *confirmation) nextHeirs(v view) (next place.Heirs, changed bool) {
 	return next, able && (next.Store != v.heirs.Store || !maps.Equal(next.IDs, v.heirs.IDs))
 }
 
-// heirsNow names every operator or none. One of release 9e8158b shows what is not settled, so nobody may take over while it runs.
+// heirsNow names every operator or none.
 // complete is set if all that have a replica answer.
 func (c *confirmation) heirsNow(v view, held int64) (ids map[fleet.OperatorID]string, complete bool) {
 	ids, complete = map[fleet.OperatorID]string{}, true
@@ -63,7 +63,7 @@ func (c *confirmation) heirsNow(v view, held int64) (ids map[fleet.OperatorID]st
 		switch was := v.heirs.IDs[name]; {
 		case answers:
 			ids[name] = v.heirs.Next(name, now.ID, held)
-		case now.older, was == "" && (seated || now.silent.IsZero()):
+		case was == "" && (seated || now.silent.IsZero()):
 			return map[fleet.OperatorID]string{}, false
 		default: // one that has been away since a rebuild must not keep the others from taking over
 			ids[name] = cmp.Or(was, place.NoDisk)

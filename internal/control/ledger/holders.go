@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"net/http"
 	"sync"
@@ -32,8 +31,6 @@ type contact struct {
 	silent time.Time
 	// risen is when its floor last changed.
 	risen time.Time
-	// older is set if it is an operator of release 9e8158b.
-	older bool
 	// admitted is the last of its restarts that an offer may end, if it is from revision admittedAt or later.
 	admitted   string
 	admittedAt int64
@@ -129,7 +126,7 @@ func (c *confirmation) call(ctx context.Context, calls *sync.WaitGroup, holder p
 		var news bool
 		c.holders.change(holder, func(now *contact) {
 			was := *now
-			now.calling, now.called, now.older = time.Time{}, time.Now(), errors.Is(err, rpc.ErrNoSuchCall)
+			now.calling, now.called = time.Time{}, time.Now()
 			if err == nil && reply.Floor != now.Floor {
 				now.risen = now.called
 			}
@@ -150,7 +147,7 @@ func (c *confirmation) call(ctx context.Context, calls *sync.WaitGroup, holder p
 	})
 }
 
-// hold makes one call. An agent of release 9e8158b takes only the floor. It can't be sealed, so no survivor counts on it.
+// hold makes one call.
 func (c *confirmation) hold(ctx context.Context, holder place.Holder, agent string, o *offer, req api.HoldRequest) (api.Holding, error) {
 	s := c.store
 	switch holder {
@@ -162,11 +159,7 @@ func (c *confirmation) hold(ctx context.Context, holder place.Holder, agent stri
 	ctx, cancel := context.WithTimeout(ctx, s.holderTimeout)
 	defer cancel()
 	client, address := s.route(holder, agent)
-	reply, err := api.HoldLedger.Call(ctx, client, address, req)
-	if errors.Is(err, rpc.ErrNoSuchCall) && holder.Machine != "" {
-		reply.Floor, err = api.RaiseLedgerFloor.Call(ctx, client, address, req.History)
-	}
-	return reply, err
+	return api.HoldLedger.Call(ctx, client, address, req)
 }
 
 // route says how to call a holder, so that no other answers for it.

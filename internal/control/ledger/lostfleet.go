@@ -19,7 +19,7 @@ import (
 	"requorum/internal/wire/pki"
 )
 
-// What lets a lost fleet's clients keep their certificates is in no record, where it would stop the operators of release ddde32ba.
+// What lets a lost fleet's clients keep their certificates is in no record, where it would stop the operators of release 0.1.
 const (
 	lostPrefix = "lost/"
 	// lostFleetKey has the last whose authority was given to a restore.

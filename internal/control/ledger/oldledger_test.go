@@ -69,7 +69,7 @@ func testNoTakeoverGoesOnFromACopyThatForked(t *testing.T) {
 	n, sound := survivor.packer.readNote(kept.Note)
 	require.True(t, sound)
 	n.History.Revision += 100
-	n.History.Starts = append(n.History.Starts, fleet.LedgerStart{ID: n.History.Epoch().StartID("true"), Revision: n.History.Revision})
+	n.History.Starts = append(n.History.Starts, fleet.LedgerStart{ID: fleet.StartID{Epoch: n.History.Epoch(), Name: "true"}, Revision: n.History.Revision})
 	n.Last = disk.Log.Last
 	text, err := json.Marshal(n)
 	require.NoError(t, err)

@@ -319,7 +319,7 @@ func (s *Store) restateAll(ctx context.Context, staged *etcdserver.EtcdServer, l
 	id := rand.Text()
 	number := s.takeNumber(ctx, id, earlier)
 	put(rebuildKey, id)
-	put(startsKey, []fleet.LedgerStart{{ID: (number.earlier + 1).StartID(rand.Text())}}) // which voids every floor
+	put(startsKey, []fleet.LedgerStart{{ID: fleet.StartID{Rebuilds: number.earlier + 1, Name: rand.Text()}}}) // which voids every floor
 	put(overrideKey(override), override)
 	if err := doubtAdoptions(ctx, staged, put); err != nil {
 		return err

@@ -261,7 +261,7 @@ func TestAChainThatMissedTheSealKeepsTheStoreFromCounting(t *testing.T) {
 func testAChainThatMissedTheSealKeepsTheStoreFromCounting(t *testing.T) {
 	backups, _ := markedStore(t)
 	hold := func(cs *chains) fleet.Epoch {
-		history := fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: "s", Revision: 1}}, Revision: 1}
+		history := fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: fleet.StartID{Name: "s"}, Revision: 1}}, Revision: 1}
 		reply, err := cs.hold(t.Context(), api.HoldRequest{Offer: place.Offer{History: history, Admits: storeID}})
 		require.NoError(t, err)
 		require.False(t, reply.Blank())
@@ -289,7 +289,7 @@ func testBeatsPushNoEntriesOutOfTheStore(t *testing.T) {
 	backups, _ := markedStore(t)
 	cs := &chains{store: backups, fleet: "f", own: "op0"}
 	hold := func(times int, batches ...place.Batch) {
-		history := fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: "s", Revision: 1}}, Revision: 1}
+		history := fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: fleet.StartID{Name: "s"}, Revision: 1}}, Revision: 1}
 		for range times {
 			_, err := cs.hold(t.Context(), api.HoldRequest{Offer: place.Offer{History: history, Admits: storeID}, Batches: batches})
 			require.NoError(t, err)

@@ -57,7 +57,7 @@ func (t backupTurn) rank() int {
 func (t backupTurn) wantsBase() bool { return t.cluster.Baseless != 0 && !t.cluster.Deleting }
 
 // awaitsBase reports whether a cluster's history has begun again, and has yet to get the snapshot that it will.
-func (b *backupTurns) awaitsBase(c fleet.Cluster) bool { return b.Every != 0 && c.Baseless != 0 }
+func (b *backupTurns) awaitsBase(c fleet.Cluster) bool { return b.Every != 0 && c.WantsSnapshot() }
 
 // own sets the replica's clusters. baseDue is when one needs a snapshot out of turn.
 func (b *backupTurns) own(clusters []fleet.Cluster, now time.Time, baseDue func(fleet.Cluster, time.Time) (time.Time, bool)) {

@@ -35,7 +35,7 @@ func (o *Operator) storeLastWrites(ctx context.Context, c fleet.Cluster, agent s
 		if err != nil {
 			return err
 		} else if notes.Gone { // an earlier deletion has ended the store's history
-			return o.noteBased(ctx, c)
+			return o.noteLastWritesStored(ctx, c)
 		} else if err := o.expectGoesOn(ctx, c, agent, from.Volume); err != nil {
 			return err
 		}
@@ -43,7 +43,19 @@ func (o *Operator) storeLastWrites(ctx context.Context, c fleet.Cluster, agent s
 	if _, err := api.StoreSealed.Call(ctx, o.Agents, agent, api.StoreSealedRequest{Identity: from, At: time.Now()}); err != nil {
 		return err
 	}
-	return o.noteBased(ctx, c)
+	return o.noteLastWritesStored(ctx, c)
+}
+
+func (o *Operator) noteLastWritesStored(ctx context.Context, c fleet.Cluster) error {
+	_, err := within(ctx, ledgerTimeout, func(ctx context.Context) (ledger.Record, error) {
+		now, err := o.store.Get(ctx, c.Spec.Name)
+		if err != nil || now.UID != c.UID || !now.OwesLastWrites() {
+			return now, err
+		}
+		now.SettleLastWrites()
+		return o.store.Put(ctx, now, nil)
+	})
+	return err
 }
 
 // expectGoesOn fails unless a volume's log is shown to go on from the store's last entry, if there is one.

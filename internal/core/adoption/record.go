@@ -115,8 +115,8 @@ type Record struct {
 	Told []string `json:"told,omitzero"`
 	// Made is set once the copy has a record of its own.
 	Made bool `json:"made,omitzero"`
-	// Doubted is set from a rebuild of the ledger until it is known whether the cutover was made. Operators of release
-	// ddde32ba stop at it, so an adoption that has ended never has it.
+	// Doubted is set from a rebuild of the ledger until it is known whether the cutover was made.
+	// An adoption that has ended never has it.
 	Doubted bool `json:"doubted,omitzero"`
 
 	// Revision is the old cluster's last.

@@ -90,7 +90,7 @@ type State struct {
 	// Unconverted is found only in records of release 9e8158b, until Convert.
 	Unconverted Revision `json:"headroom,omitempty"`
 	// Baseless is a generation whose source changed its database outside the log, until the backup store has a
-	// snapshot from then or later. No mirror that has had entries is destroyed meanwhile (rule 15). See also OwesLastWrites.
+	// snapshot from then or later. No mirror that has had entries is destroyed meanwhile (rule 15).
 	Baseless Generation `json:"baseless,omitempty"`
 	// FenceThrough is the last generation that an override or a rebuild gave up. No lease covers it (rule 11).
 	FenceThrough Generation `json:"fenceThrough,omitempty"`
@@ -165,6 +165,8 @@ type Findings struct {
 // Deletion is how far a cluster's deletion has come. It is zero until a person orders one.
 type Deletion struct {
 	Deleting bool `json:"deleting,omitempty"`
+	// LastWritesOwed is set until the store has the writes that followed the last backup. Nothing is destroyed meanwhile.
+	LastWritesOwed bool `json:"lastWritesOwed,omitzero"`
 	// Fenced is set once enough members are sealed.
 	Fenced bool `json:"fenced,omitempty"`
 	// ConfirmedStopped is the person's word that the other members are off.

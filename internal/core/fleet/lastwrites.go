@@ -1,19 +1,16 @@
 package fleet
 
-import "math"
-
-// afterTheLast is what Baseless holds while a deletion waits for a snapshot from after the last generation has closed.
-// A field of its own would stop the operators of release ddde32ba, which just destroy such a cluster.
-const afterTheLast Generation = math.MaxUint32
-
 // OwesLastWrites reports whether the cluster is being deleted, and the store may lack writes that followed its last backup.
-func (c Cluster) OwesLastWrites() bool { return c.Deleting && c.Baseless == afterTheLast }
+func (c Cluster) OwesLastWrites() bool { return c.Deleting && c.LastWritesOwed }
 
 // OweLastWrites keeps a deletion from destroying anything until SettleLastWrites.
-func (c *Cluster) OweLastWrites() { c.Baseless = afterTheLast }
+func (c *Cluster) OweLastWrites() { c.LastWritesOwed = true }
 
-// SettleLastWrites is for when the store has them, or a person has given them up.
-func (c *Cluster) SettleLastWrites() { c.Baseless = 0 }
+// SettleLastWrites is for when the store has them, or a person has given them up. No other snapshot is wanted then either.
+func (c *Cluster) SettleLastWrites() { c.LastWritesOwed, c.Baseless = false, 0 }
+
+// WantsSnapshot reports whether the copies of the cluster must be kept until the store has a newer snapshot.
+func (c Cluster) WantsSnapshot() bool { return c.Baseless != 0 || c.OwesLastWrites() }
 
 // MayHaveOwedLastWrites reports whether a deletion must store the last writes though it takes no backup. The cluster is then
 // blocked after a rebuild, for an earlier order that may have owed them, or for want of the store, which would show one.

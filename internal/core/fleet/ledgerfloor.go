@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 )
 
 // The ledger's replicas can't tell that they have all gone back together, and one cluster's volumes may be
@@ -15,43 +14,29 @@ import (
 type LedgerFloor struct {
 	Fleet ID `json:"fleet"`
 	// Start is the last before Revision. An old copy that runs on reaches the same revisions under another.
-	Start    string `json:"start"`
-	Revision int64  `json:"revision"`
+	Start    StartID `json:"start"`
+	Revision int64   `json:"revision"`
 }
 
 // Epoch is the generation of the ledger that its last takeover or rebuild began, and zero before the first (rule 19).
-// It leads the ID of each start, where parts of earlier releases carry it along unread.
 type Epoch Generation
 
-// StartID returns the ID of a start in this epoch.
-func (e Epoch) StartID(random string) string { return fmt.Sprintf("%d:%s", e, random) }
-
-// Epoch is that of the ledger which gave the floor.
-func (f LedgerFloor) Epoch() Epoch {
-	digits, _, found := strings.Cut(f.Start, ":")
-	if !found {
-		return 0
-	}
-	n, _ := strconv.ParseUint(digits, 10, 32) // a floor that no ledger gave has the lowest
-	return Epoch(n)
-}
-
-// Rebuilds counts the times that a fleet's ledger was rebuilt. It ends the ID of each start, as the epoch leads it.
+// Rebuilds counts the times that a fleet's ledger was rebuilt.
 type Rebuilds uint32
 
-// StartID returns the ID of a start that follows so many.
-func (n Rebuilds) StartID(random string) string {
-	if n == 0 {
-		return random
-	}
-	return fmt.Sprintf("%s+%d", random, n)
+// StartID tells one start of a replica from every other, and says which ledger that replica had.
+type StartID struct {
+	Epoch    Epoch
+	Rebuilds Rebuilds
+	// Name is random.
+	Name string
 }
 
+// Epoch is that of the ledger which gave the floor.
+func (f LedgerFloor) Epoch() Epoch { return f.Start.Epoch }
+
 // Rebuilds is that of the ledger which gave the floor.
-func (f LedgerFloor) Rebuilds() Rebuilds {
-	_, digits, _ := strings.Cut(f.Start, "+")
-	return ParseRebuilds(digits)
-}
+func (f LedgerFloor) Rebuilds() Rebuilds { return f.Start.Rebuilds }
 
 // ParseRebuilds returns zero for anything but a count.
 func ParseRebuilds(digits string) Rebuilds {
@@ -73,7 +58,7 @@ func (f LedgerFloor) RebuiltSince(revision int64) bool {
 
 // Compare orders floors by epoch, and then by revision.
 func (f LedgerFloor) Compare(other LedgerFloor) int {
-	return cmp.Or(cmp.Compare(f.Epoch(), other.Epoch()), cmp.Compare(f.Revision, other.Revision), cmp.Compare(f.Start, other.Start))
+	return cmp.Or(cmp.Compare(f.Epoch(), other.Epoch()), cmp.Compare(f.Revision, other.Revision), cmp.Compare(f.Start.Name, other.Start.Name))
 }
 
 // Encode returns the floor's object in the backup store.
@@ -86,9 +71,8 @@ func ParseLedgerFloor(text []byte) (LedgerFloor, error) {
 
 // LedgerStart is one start of a replica. Each is on record before that replica writes anything else.
 type LedgerStart struct {
-	// ID is from Epoch.StartID.
-	ID       string `json:"id"`
-	Revision int64  `json:"revision"`
+	ID       StartID `json:"id"`
+	Revision int64   `json:"revision"`
 }
 
 // LedgerHistory is how the ledger came to a revision. Starts has the last few, oldest first.
@@ -106,13 +90,13 @@ func (h LedgerHistory) Floor() LedgerFloor {
 // Epoch is that of its last start.
 func (h LedgerHistory) Epoch() Epoch { return h.Floor().Epoch() }
 
-func (h LedgerHistory) startOf(revision int64) string {
+func (h LedgerHistory) startOf(revision int64) StartID {
 	for _, start := range slices.Backward(h.Starts) {
 		if start.Revision <= revision {
 			return start.ID
 		}
 	}
-	return ""
+	return StartID{}
 }
 
 // Lacks says how a floor shows the history to be an old one, or is empty. That holds only if the history
@@ -125,7 +109,7 @@ func (h LedgerHistory) Lacks(f LedgerFloor) string {
 		return fmt.Sprintf("generation %d has replaced it", f.Epoch())
 	case f.Revision > h.Revision:
 		return fmt.Sprintf("it ends at revision %d, and once reached %d", h.Revision, f.Revision)
-	case start != "" && start != f.Start:
+	case start.Name != "" && start != f.Start:
 		return fmt.Sprintf("it lost revision %d, and has written another since", f.Revision)
 	}
 	return ""
@@ -145,10 +129,10 @@ func (f LedgerFloor) Raise(h LedgerHistory) LedgerFloor {
 func (h LedgerHistory) Shared(f LedgerFloor) int64 {
 	revision := min(f.Revision, h.Revision)
 	if epoch := f.Epoch(); epoch < h.Epoch() {
-		next := slices.IndexFunc(h.Starts, func(s LedgerStart) bool { return LedgerFloor{Start: s.ID}.Epoch() > epoch })
+		next := slices.IndexFunc(h.Starts, func(s LedgerStart) bool { return s.ID.Epoch > epoch })
 		revision = min(revision, h.Starts[next].Revision-1)
 	}
-	if f.Fleet != h.Fleet || f.Start == "" || f.Start != h.startOf(revision) {
+	if f.Fleet != h.Fleet || f.Start.Name == "" || f.Start != h.startOf(revision) {
 		return 0
 	}
 	return revision

@@ -2,7 +2,11 @@ package fleet
 
 import (
 	"encoding/json"
+	"fmt"
+	"math"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // This file is the only one that knows how earlier releases stored a record. All other code works with today's fields.
@@ -25,12 +29,18 @@ func (v Version) Form(value any) any {
 	return value
 }
 
+// owedIn01 is what release 0.1 keeps in Baseless in place of LastWritesOwed.
+const owedIn01 Generation = math.MaxUint32
+
 func (c Cluster) oldForm() Cluster {
 	c.StartUnknown, c.Outages = false, slices.Clone(c.Outages)
 	for i := range c.Outages {
 		c.Outages[i].StartUnknown = false
 	}
 	c.Partial = nil // no such deletion is accepted until the version is raised
+	if c.LastWritesOwed {
+		c.LastWritesOwed, c.Baseless = false, owedIn01
+	}
 	return c
 }
 
@@ -41,9 +51,42 @@ func (c Certificate) oldForm() Certificate {
 
 // Convert moves what an earlier release stored into today's fields. It is for a record that has just been decoded.
 func (c *Cluster) Convert() {
+	if c.Baseless == owedIn01 {
+		c.LastWritesOwed, c.Baseless = true, 0
+	}
 	if c.Unconverted != 0 { // before 0.1, LeapPast was once kept in History's place, with the difference beside it
 		c.History, c.LeapPast, c.Unconverted = c.History-c.Unconverted, c.History, 0
 	}
+}
+
+// String gives the ID as every release stores it, EPOCH:NAME+REBUILDS, where a number that is zero is left out. It keeps
+// that form at every version, since the holders of a floor compare it with IDs that they were given years before.
+func (id StartID) String() string {
+	text := id.Name
+	if id.Epoch != 0 {
+		text = fmt.Sprintf("%d:%s", id.Epoch, text)
+	}
+	if id.Rebuilds != 0 {
+		text = fmt.Sprintf("%s+%d", text, id.Rebuilds)
+	}
+	return text
+}
+
+// MarshalText writes that form.
+func (id StartID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText reads any text, and String gives the same back. So a number that is zero or out of range stays in the name.
+func (id *StartID) UnmarshalText(text []byte) error {
+	*id = StartID{Name: string(text)}
+	if digits, rest, found := strings.Cut(id.Name, ":"); found {
+		if n, err := strconv.ParseUint(digits, 10, 32); err == nil && digits[0] != '0' {
+			id.Epoch, id.Name = Epoch(n), rest
+		}
+	}
+	if rest, digits, _ := strings.Cut(id.Name, "+"); ParseRebuilds(digits) != 0 && digits[0] != '0' {
+		id.Rebuilds, id.Name = ParseRebuilds(digits), rest
+	}
+	return nil
 }
 
 // plainCopy is a RecordCopy without its methods.

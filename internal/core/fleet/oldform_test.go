@@ -110,3 +110,27 @@ func TestAVersionIsWrittenAsPeopleKnowIt(t *testing.T) {
 		require.Equal(t, Invalid, ReasonOf(later.UnmarshalText([]byte(bad))), bad)
 	}
 }
+
+func TestADeletionOwesItsLastWritesInBothForms(t *testing.T) {
+	owing := Cluster{State: State{Deletion: Deletion{Deleting: true, LastWritesOwed: true}}}
+	for version, stored := range map[Version]string{Version01: `"baseless":4294967295`, Version02: `"lastWritesOwed":true`} {
+		text, err := RecordCopy{Record: owing, FleetVersion: version}.Encode()
+		require.NoError(t, err)
+		require.Contains(t, string(text), stored)
+		read, err := ParseRecordCopy(text)
+		require.NoError(t, err)
+		require.Equal(t, owing, read.Record)
+	}
+}
+
+func TestTheIDOfAStartIsWrittenAsItWasRead(t *testing.T) {
+	for text, want := range map[string]StartID{
+		"": {}, "A": {Name: "A"}, "0:A": {Name: "0:A"}, "7:A": {7, 0, "A"}, "A+2": {0, 2, "A"}, "0:A+2": {0, 2, "0:A"}, "7:A+2": {7, 2, "A"},
+		"07:A+02": {Name: "07:A+02"}, ":A+": {Name: ":A+"}, "99999999999:A+99999": {Name: "99999999999:A+99999"},
+	} {
+		var id StartID
+		require.NoError(t, id.UnmarshalText([]byte(text)))
+		require.Equal(t, want, id)
+		require.Equal(t, text, id.String())
+	}
+}

@@ -13,14 +13,14 @@ import (
 	"requorum/internal/core/scheduling"
 )
 
-var history = fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: "first", Revision: 10}, {ID: "second", Revision: 20}}, Revision: 30}
+var history = fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: fleet.StartID{Name: "first"}, Revision: 10}, {ID: fleet.StartID{Name: "second"}, Revision: 20}}, Revision: 30}
 
 // zonesOf has a zone for each string, and a holder for each letter. A dot is one that is silent.
 func zonesOf(zones ...string) (Record, Floors) {
 	replies := map[rune]fleet.LedgerFloor{
-		'Y': history.Floor(), 'y': {Fleet: "f", Start: "first", Revision: 19}, '0': {},
-		'r': {Fleet: "f", Start: "before a rebuild", Revision: 9}, 'o': {Fleet: "other", Start: "first", Revision: 99},
-		'n': {Fleet: "f", Start: "first", Revision: 20}, 'N': {Fleet: "f", Start: "second", Revision: 31},
+		'Y': history.Floor(), 'y': {Fleet: "f", Start: fleet.StartID{Name: "first"}, Revision: 19}, '0': {},
+		'r': {Fleet: "f", Start: fleet.StartID{Name: "before a rebuild"}, Revision: 9}, 'o': {Fleet: "other", Start: fleet.StartID{Name: "first"}, Revision: 99},
+		'n': {Fleet: "f", Start: fleet.StartID{Name: "first"}, Revision: 20}, 'N': {Fleet: "f", Start: fleet.StartID{Name: "second"}, Revision: 31},
 	}
 	set, floors := Set{}, Floors{}
 	for z, zone := range zones {

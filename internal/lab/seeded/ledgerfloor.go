@@ -37,7 +37,7 @@ func (l *ledger) historyAt(version int) fleet.LedgerHistory {
 // noteStart puts a replica's start on record, before anything else that it writes. Starts with no write between them count as one.
 func (w *world) noteStart() {
 	l := &w.ledger
-	start := fleet.LedgerStart{ID: fmt.Sprint(w.orders), Revision: 2*int64(l.version) + 1}
+	start := fleet.LedgerStart{ID: fleet.StartID{Name: fmt.Sprint(w.orders)}, Revision: 2*int64(l.version) + 1}
 	if n := len(l.starts); n == 0 || l.starts[n-1].Revision < start.Revision {
 		l.starts = append(slices.Clip(l.starts), start)
 	}
@@ -54,7 +54,7 @@ func (w *world) keepRaising() {
 			site.Machines = append(site.Machines, listed)
 		}
 		l.places.Now = site.Ideal(nil)
-		l.starts = []fleet.LedgerStart{{ID: "first", Revision: 1}}
+		l.starts = []fleet.LedgerStart{{ID: fleet.StartID{Name: "first"}, Revision: 1}}
 		w.setFloors(l.historyAt(l.version).Floor())
 	}
 	w.raiseFloors()

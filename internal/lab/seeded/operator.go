@@ -182,7 +182,7 @@ func (o *operator) MirrorsDue(c *fleet.Cluster) bool {
 
 func (o *operator) Owns(*fleet.Cluster) bool                  { return o.owns() }
 func (o *operator) Lives(fleet.ClusterUID) bool               { return true }
-func (o *operator) AwaitsBase(c *fleet.Cluster) bool          { return o.w.mix.backups && c.Baseless != 0 }
+func (o *operator) AwaitsBase(c *fleet.Cluster) bool          { return o.w.mix.backups && c.WantsSnapshot() }
 func (o *operator) Floors(fleet.ClusterUID) fleet.Floors      { return maps.Clone(o.floors) }
 func (o *operator) Volume(v fleet.VolumeID) scheduling.Volume { return o.where[v] }
 func (o *operator) Listed() (age time.Duration, doubted bool) { return 0, false }

@@ -84,7 +84,7 @@ func (t *placesTrial) write() int64 {
 
 func (t *placesTrial) start() {
 	revision := t.write()
-	t.starts = append(slices.Clip(t.starts), fleet.LedgerStart{ID: fmt.Sprint(t.w.serial), Revision: revision})
+	t.starts = append(slices.Clip(t.starts), fleet.LedgerStart{ID: fleet.StartID{Name: fmt.Sprint(t.w.serial)}, Revision: revision})
 	t.confirmed, t.heard, t.pending = false, place.Floors{}, nil
 }
 

@@ -132,7 +132,7 @@ func (t *takeoverTrial) write(s *ledgerState) int64 {
 // begin starts a generation with two replicas. The oldest generations stop, so that the newest get their turns.
 func (t *takeoverTrial) begin(s ledgerState, epoch fleet.Epoch) {
 	s.writes = slices.Clone(s.writes)
-	start := fleet.LedgerStart{ID: epoch.StartID(fmt.Sprint(t.unique())), Revision: t.write(&s)}
+	start := fleet.LedgerStart{ID: fleet.StartID{Epoch: epoch, Name: fmt.Sprint(t.unique())}, Revision: t.write(&s)}
 	s.History.Starts = append(slices.Clip(s.History.Starts), start)
 	t.replicas = t.replicas[max(0, len(t.replicas)-4):]
 	for range 2 {

@@ -42,7 +42,7 @@ func TestNoFlippedBitInTheAgentsFilesIsBelieved(t *testing.T) {
 	flipEachBit(t, floorBook{Clusters: map[fleet.ClusterUID]clusterFloors{id.UID: {Floors: floors, Opened: 1}}})
 	flipEachBit(t, []seal{{refOf(id), 1}})
 	flipEachBit(t, []noted{{id, fleet.MirrorNotes{Released: []fleet.MirrorID{"m1"}}}})
-	flipEachBit(t, fleet.LedgerFloor{Fleet: "f", Start: "s", Revision: 7})
+	flipEachBit(t, fleet.LedgerFloor{Fleet: "f", Start: fleet.StartID{Name: "s"}, Revision: 7})
 }
 
 func TestStateIsMigratedAndKnowsItsOwner(t *testing.T) {
@@ -76,7 +76,7 @@ func floorIn(t *testing.T, dir string, machine fleet.MachineID) fleet.LedgerFloo
 }
 
 func TestTheLastReleasesFloorIsInherited(t *testing.T) {
-	dir, floor := t.TempDir(), fleet.LedgerFloor{Fleet: "f", Start: "s", Revision: 7}
+	dir, floor := t.TempDir(), fleet.LedgerFloor{Fleet: "f", Start: fleet.StartID{Name: "s"}, Revision: 7}
 	var earlier stateFile[fleet.LedgerFloor]
 	require.NoError(t, earlier.load(filepath.Join(dir, "ledger.json"), "m"))
 	earlier.value, earlier.dirty = floor, true
@@ -92,7 +92,7 @@ func TestAFloorThatWasNotSavedIsNotReported(t *testing.T) {
 	h, err := openHolder(dir, "f", "m")
 	require.NoError(t, err)
 	raiseTo := func(revision int64) int64 {
-		floor, err := h.Raise(t.Context(), fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: "s", Revision: 1}}, Revision: revision})
+		floor, err := h.Raise(t.Context(), fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: fleet.StartID{Name: "s"}, Revision: 1}}, Revision: revision})
 		require.NoError(t, err)
 		return floor.Revision
 	}

@@ -21,7 +21,7 @@ func open(t *testing.T, path string) *Holder {
 
 // offer gives a holder a revision with one entry, and returns the revision that it then has.
 func offer(t *testing.T, h *Holder, epoch fleet.Epoch, revision int64, admits string, bytes int) int64 {
-	history := fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: epoch.StartID("s"), Revision: 1}}, Revision: revision}
+	history := fleet.LedgerHistory{Fleet: "f", Starts: []fleet.LedgerStart{{ID: fleet.StartID{Epoch: epoch, Name: "s"}, Revision: 1}}, Revision: revision}
 	batch := place.Batch{After: fleet.Position{Index: fleet.Index(revision - 1)}, Last: fleet.Position{Index: fleet.Index(revision)}, Data: make([]byte, bytes)}
 	reply, err := h.Hold(t.Context(), api.HoldRequest{Offer: place.Offer{History: history, Admits: admits}, Batches: []place.Batch{batch}})
 	require.NoError(t, err)

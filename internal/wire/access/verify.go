@@ -99,7 +99,7 @@ func (c *Client) Verify(ctx context.Context, name fleet.ClusterName) (Verificati
 // follows reports whether a cluster is still the copy of one that is being adopted.
 func (c *Client) follows(ctx context.Context, record fleet.Cluster) (bool, error) {
 	all, err := Read(ctx, c, api.ListAdoptions, []fleet.ClusterName{record.Spec.Name})
-	if fleet.ReasonOf(err) == fleet.NotFound || errors.Is(err, rpc.ErrNoSuchCall) {
+	if fleet.ReasonOf(err) == fleet.NotFound {
 		return false, nil
 	}
 	return slices.ContainsFunc(all, func(a api.Adoption) bool { return a.UID == record.UID && a.Stage != adoption.Adopted }), err

@@ -13,7 +13,7 @@ import (
 var (
 	HoldLedger  = rpc.New[HoldRequest, Holding]("ledger/hold", pki.Operator)
 	ClaimLedger = rpc.New[ClaimRequest, Claimed]("ledger/claim", pki.Operator)
-	// RaiseLedgerFloor is what release 9e8158b has in place of HoldLedger. It returns the floor that the agent then holds.
+	// RaiseLedgerFloor returns the floor that the agent holds once it has heard the history. A rebuild reads floors with it.
 	RaiseLedgerFloor = rpc.New[fleet.LedgerHistory, fleet.LedgerFloor]("agent/ledger-floor", pki.Operator)
 )
 

@@ -187,6 +187,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Turning a rack off on purpose](decisions/maintenance.md). Turning a rack off.
 - [An API for platforms](decisions/an-api-for-platforms.md). HTTP, roles and a Go client.
 - [What an older part does with something newer](decisions/versions.md). Old parts and new formats.
+- [One fleet version that only rises](decisions/one-fleet-version.md). When the way back ends, and what waits for that.
 - [Ping every operator, then call one](decisions/finding-a-live-operator.md). Commands that answer while an operator is dead.
 - [The console runs where the person is](decisions/console-is-local.md). Where the console is served.
 - [Who times an outage](decisions/what-report-knows.md). Who times an outage.

@@ -42,6 +42,8 @@ type Adopter struct {
 
 	// imported has the UIDs of clusters that have said that they never were a copy, and following those that have said that they are one.
 	imported, following sync.Map
+	// opening has, by its UID, when each adoption whose stage is Opening was first seen to be so.
+	opening sync.Map
 
 	mu      sync.Mutex
 	records map[fleet.ClusterName]ledger.Adoption
@@ -118,6 +120,11 @@ func (a *Adopter) note(r ledger.Adoption) {
 	}
 	if r.At > a.records[r.Spec.Name].At {
 		a.records[r.Spec.Name] = r
+		if r.Stage == adoption.Opening {
+			a.opening.LoadOrStore(r.UID, time.Now())
+		} else {
+			a.opening.Delete(r.UID)
+		}
 	}
 }
 

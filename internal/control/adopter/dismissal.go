@@ -198,6 +198,16 @@ func (t *attempt) awaitStop(ctx context.Context) error {
 	return asError(refusal)
 }
 
+// StaysShut reports whether a cluster's cutover is decided and overdue, so that neither it nor the old cluster takes writes.
+// Any operator can tell, and not only the one that works on it. A nil adopter knows of none.
+func (a *Adopter) StaysShut(c fleet.Cluster) bool {
+	if a == nil {
+		return false
+	}
+	since, opening := a.opening.Load(c.UID)
+	return opening && time.Since(since.(time.Time)) >= dismissWithin && a.cached(c.Spec.Name).Stage == adoption.Opening
+}
+
 // dismissAgain is for those that have missed the cutover.
 func (t *attempt) dismissAgain(ctx context.Context, r adoption.Record) {
 	if !t.dismissal.began.IsZero() {

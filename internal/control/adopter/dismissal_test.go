@@ -121,6 +121,7 @@ func cutOffAtTheCutover(t *testing.T) (*lone, shop) {
 	_, err := old.Server.Range(t.Context(), &pb.RangeRequest{Key: []byte("k"), Serializable: true})
 	require.NoError(t, err, "the old member still answers")
 	require.True(t, s.isShut(t), "so the copy must not have opened")
+	require.True(t, s.StaysShut(s.cluster("shop")), "and must not be listed as healthy")
 	return old, s
 }
 
@@ -164,6 +165,7 @@ func TestACutoverOpensOnAPersonsWordAndStopsTheOldMemberOnItsReturn(t *testing.T
 	s.openUntil(t, func(r adoption.Record) bool { return r.Stage == adoption.Adopted })
 	require.False(t, s.isShut(t))
 	require.True(t, s.cached("shop").Stranded)
+	require.False(t, s.StaysShut(s.cluster("shop")))
 
 	old.cutOff.Store(false)
 	s.openUntil(t, isFinished)

@@ -86,7 +86,7 @@ func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 		row.State, row.Voters = message.Disputed, 0
 	case !s.Down() && s.Serving-s.Hung < fleet.Majority(s.Voters):
 		row.State = message.Recovering
-	case !s.Down() && o.adopter.Load().Forgotten(c):
+	case !s.Down() && (o.adopter.Load().Forgotten(c) || o.adopter.Load().StaysShut(c)):
 		row.State = message.Blocked
 	case s.NoSpace && !s.Down():
 		row.State = message.Full
@@ -171,6 +171,9 @@ func (o *Operator) assessRecord(ctx context.Context, record ledger.Record) (mess
 	}
 	if a.Verdict == string(plan.None) && o.adopter.Load().Forgotten(record.Cluster) {
 		a.Conclusion = "It is the copy of another etcd, and its adoption was lost with the ledger, so perhaps neither takes writes. Repeat `requorum adopt start`."
+	}
+	if a.Verdict == string(plan.None) && o.adopter.Load().StaysShut(record.Cluster) {
+		a.Conclusion = "Its cutover has been decided, but it has not opened, so neither it nor the old cluster takes writes. `requorum adopt status` says what it waits for."
 	}
 	if pause := o.pauseOf(record.Cluster); pause != nil {
 		a.Conclusion = "Paused by " + pause.By + " (" + pause.Reason + "). Otherwise: " + a.Conclusion

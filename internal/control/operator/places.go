@@ -23,9 +23,9 @@ func (h *hints) timeEchoes(ctx context.Context) {
 	})
 }
 
-// inSickZone reports whether an operator is.
+// inSickZone reports whether an operator is, by the verdicts of most. If each went by its own, some clusters could have no operator, or two.
 func (h *hints) inSickZone(id fleet.OperatorID) bool {
-	return h.judge.Verdict().Of(fleet.Site{Zone: fleet.Zone(h.o.Zones[id])}) == detect.Sick
+	return h.judge.MostFindSick(fleet.Zone(h.o.Zones[id]))
 }
 
 // weigh has the judge go through the racks and zones.

@@ -75,6 +75,7 @@ func NewJudge(t Timing, now time.Time) *Judge {
 	j.down.Store(new(Down))
 	j.agreeing.Store(new([]fleet.OperatorID))
 	j.findings.others = map[fleet.OperatorID]finding{}
+	j.places.met = map[fleet.OperatorID]bool{}
 	j.places.zones, j.places.others = map[fleet.Zone]*zonePaths{}, map[fleet.OperatorID]heardView{}
 	return j
 }

@@ -47,6 +47,8 @@ type View struct {
 	PoorRacks map[fleet.Zone][]fleet.Rack `json:"poorRacks,omitempty"`
 	// PoorMachines have a bad link of their own.
 	PoorMachines []fleet.MachineID `json:"poorMachines,omitempty"`
+	// Ruling is what it has concluded from all the operators' views.
+	Ruling *Ruling `json:"ruling,omitempty"`
 }
 
 // tally counts the echoes of each round, the present one first.

@@ -84,6 +84,9 @@ type places struct {
 	hold   time.Duration
 	// last is the zone of the latest verdict, even one that has ended.
 	last fleet.Zone
+	// met has the operators that have been heard since this one started, and inherited is when it took a verdict over from one.
+	met       map[fleet.OperatorID]bool
+	inherited time.Time
 }
 
 type heardView struct {
@@ -141,7 +144,11 @@ func (j *Judge) BadEchoes() map[fleet.MachineID][]string {
 func (j *Judge) TakeView(of fleet.OperatorID, v View, now time.Time) {
 	j.placing.Lock()
 	defer j.placing.Unlock()
-	j.places.others[of] = heardView{v, now}
+	p := &j.places
+	if !p.met[of] && v.Ruling != nil {
+		p.inherit(*v.Ruling, now)
+	}
+	p.others[of], p.met[of] = heardView{v, now}, true
 }
 
 // Verdict is that of the last Weigh.
@@ -172,6 +179,7 @@ func (j *Judge) Weigh(now time.Time, self fleet.OperatorID, from fleet.Zone, sit
 	p.machines = p.machines.after(now, p.views(), &p.paths, verdict)
 	verdict.Machines = slices.Sorted(maps.Keys(p.machines))
 	j.verdict.Store(&verdict)
+	p.own.Ruling = p.ruling(now)
 	if verdict.Health == Sick && was.Health != Sick || len(verdict.Machines) > len(was.Machines) {
 		j.lateness.Store(new(lateness)) // it was the place's, and not this operator's
 	}
@@ -250,7 +258,7 @@ func (p *places) sick(now time.Time) Verdict {
 	switch v := p.verdict; {
 	case len(zones) == 1:
 		return Verdict{Health: Sick, Zone: zones[0]}
-	case v.Health == Sick && !racks.covers(v) && !p.mended(v, views):
+	case v.Health == Sick && !racks.covers(v) && !p.unmeasured(now) && !p.mended(v, views):
 		return v
 	// A zone that is falling sick can look like that for a round or two.
 	case mutual != "" && now.Sub(p.mutualSince) >= Grace:

@@ -32,6 +32,9 @@ func (ps *paths) tryLate(to map[fleet.MachineID]*path, racks map[fleet.Place]*ra
 			case p != nil && (isSick || p.bad() >= badEchoes || (p.rounds < roundsKept || p.lostInARow > 0) && slices.Contains(r.late, site.Machine)):
 				p.onTrial, to[site.Machine] = true, p
 				free--
+			case isSick: // another operator found it so
+				to[site.Machine] = &path{site: site, onTrial: true}
+				free--
 			case p == nil && slices.Contains(r.late, site.Machine):
 				late = append(late, site)
 			}
@@ -78,6 +81,11 @@ func accusers(views []View, id fleet.MachineID) (n int) {
 // that a verdict on their place covers are left to that.
 func (sick sickMachines) after(now time.Time, views []View, ps *paths, place Verdict) sickMachines {
 	next := sickMachines{}
+	for id, upheld := range sick {
+		if ps.to[id] == nil && now.Sub(upheld) <= firstHold { // its sampling begins with the next round
+			next[id] = upheld
+		}
+	}
 	for id, p := range ps.to {
 		upheld, isSick := sick[id]
 		if isSick && p.bad() > 0 || len(sick) < maxSick && accusers(views, id) >= fleet.Majority(len(views)) {

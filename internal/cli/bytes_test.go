@@ -49,7 +49,7 @@ func testWhatCannotFitIsRefusedAndSaysByHowMuch(t *testing.T) {
 	require.Contains(t, o.run(3, "replace", "billing.1", "--reason", "a new disk"), lack)
 	require.Contains(t, o.run(0, "status"), "SHORT OF DISK OR MEMORY: z0r0m0, z1r0m0, z2r0m0.")
 	require.Contains(t, o.run(0, "list"), "8.0 GiB of 16 GiB")
-	require.Contains(t, o.run(0, "whatif", "--lose", "z0,z1", "--with-volumes"), "need 16 GiB of disk, and the other machines can spare 8.0 GiB: 8.2 GiB too little")
+	require.Contains(t, o.run(0, "whatif", "--lose", "z0,z1", "--with-volumes"), "need 16 GiB of disk, and the other machines can spare 4.0 GiB: 12 GiB too little")
 }
 
 func TestQuotasReserveNothing(t *testing.T) {

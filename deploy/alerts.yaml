@@ -72,6 +72,34 @@ groups:
           summary: No operator can list the scheduler's volumes, so nothing is recovered or repaired
           next: requorum status
 
+      - record: zone:requorum_machines_lost:median
+        expr: quantile by (job, fleet, zone) (0.5, requorum_machines_lost)
+
+      - record: zone:requorum_machines_lost:all
+        expr: |
+          zone:requorum_machines_lost:median >= 1
+            and on (job, fleet, zone) quantile by (job, fleet, zone) (0.5, requorum_machines{state="live"}) < 1
+
+      # The clusters may all have recovered, but the loss of a second zone would now need a person.
+      # It waits a minute longer than the pages above, and gives way to them.
+      - alert: RequorumZoneDown
+        expr: |
+          zone:requorum_machines_lost:all
+            unless on (job, fleet) ALERTS{alertname=~"RequorumClustersDown|RequorumControlPlaneDown|RequorumSchedulerDown",alertstate="firing"}
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: 'No machine of zone {{ $labels.zone }} answers'
+          next: requorum status
+
+      - alert: RequorumMachinesDown
+        expr: zone:requorum_machines_lost:median >= 1 unless zone:requorum_machines_lost:all
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} machines of zone {{ $labels.zone }} have not answered for 10 minutes'
+          next: requorum machines
+
       # An operator that is cut off from the rest may still answer Prometheus.
       - record: job:requorum_operators:away
         expr: |

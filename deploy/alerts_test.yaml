@@ -234,3 +234,28 @@ tests:
         exp_samples:
           - { labels: '{alertname="RequorumControlPlaneDown",fleet="dead"}', value: 1 }
           - { labels: '{alertname="RequorumClustersDown",fleet="flapping"}', value: 1 }
+
+  - name: a dead zone pages, a dead machine raises a ticket, and a zone in maintenance does neither
+    interval: 1m
+    input_series:
+      - { series: 'up{job="requorum",instance="a"}', values: 1x15 }
+      - { series: 'requorum_operators{job="requorum",instance="a"}', values: 1x15 }
+      - { series: 'requorum_machines{job="requorum",instance="a",zone="dead",state="live"}', values: 0x15 }
+      - { series: 'requorum_machines_lost{job="requorum",instance="a",zone="dead"}', values: 12x15 }
+      - { series: 'requorum_machines{job="requorum",instance="a",zone="hurt",state="live"}', values: 11x15 }
+      - { series: 'requorum_machines_lost{job="requorum",instance="a",zone="hurt"}', values: 1x15 }
+      - { series: 'requorum_machines{job="requorum",instance="a",zone="maintained",state="live"}', values: 0x15 }
+      - { series: 'requorum_machines_lost{job="requorum",instance="a",zone="maintained"}', values: 0x15 }
+      - { series: 'requorum_clusters{job="requorum",instance="a",state="Recovering"}', values: 5x5 0x9 }
+    alert_rule_test:
+      - { alertname: RequorumZoneDown, eval_time: 5m, exp_alerts: [] } # the clusters' page fires
+      - alertname: RequorumZoneDown
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: page, job: requorum, zone: dead }
+            exp_annotations: { summary: No machine of zone dead answers, next: requorum status }
+      - alertname: RequorumMachinesDown
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: requorum, zone: hurt }
+            exp_annotations: { summary: 1 machines of zone hurt have not answered for 10 minutes, next: requorum machines }

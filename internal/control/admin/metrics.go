@@ -78,6 +78,7 @@ var (
 	trialsMetric    = describe("clusters_unrestorable", "Clusters whose last trial of a restore failed.")
 	ageMetric       = describe("oldest_observation_seconds", "Age of the oldest observation behind any cluster's state.")
 	machinesMetric  = describe("machines", "Machines by zone, and by whether they are live or silent.", "zone", "state")
+	lostMetric      = describe("machines_lost", "Silent machines that are neither drained nor in maintenance.", "zone")
 	unwellMetric    = describe("machines_unwell", "Machines in a rack or zone that is sick or failing.", "zone", "health")
 	roomMetric      = describe("volume_room", "Further volumes that a zone's live machines can attach, less those that are drained.", "zone")
 	waitingMetric   = describe("waiting_steps", "Steps that admission holds back, by resource.", "resource")
@@ -144,8 +145,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge(raisedMetric, generations)
 	out <- prometheus.MustNewConstMetric(ageMetric, prometheus.GaugeValue, oldest.Seconds())
 
-	drained := c.Store.CachedSettings().Drained
-	all, silent, room := map[fleet.Zone]int{}, map[fleet.Zone]int{}, map[fleet.Zone]int{}
+	drained, maintenance := c.Store.CachedSettings().Drained, c.Store.CachedSettings().Maintenance
+	all, silent, lost, room := map[fleet.Zone]int{}, map[fleet.Zone]int{}, map[fleet.Zone]int{}, map[fleet.Zone]int{}
 	unwell := map[detect.Health]map[fleet.Zone]int{detect.Sick: {}, detect.Failing: {}}
 	for _, m := range view.Machines {
 		all[m.Zone]++
@@ -154,6 +155,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		}
 		if m.Silent {
 			silent[m.Zone]++
+			lost[m.Zone] += oneIf(!m.Site().Among(drained) && !maintenance.Covers(m.ID, time.Now()))
 		} else if !m.Site().Among(drained) {
 			room[m.Zone] += m.Capacity - m.Volumes
 		}
@@ -164,6 +166,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		}
 		gauge(machinesMetric, all[zone]-silent[zone], string(zone), "live")
 		gauge(machinesMetric, silent[zone], string(zone), "silent")
+		gauge(lostMetric, lost[zone], string(zone))
 		gauge(roomMetric, room[zone], string(zone))
 	}
 	gauge(endMetric, int(c.Authority.Ends().Unix()), "authority", "")

@@ -207,7 +207,7 @@ func testMetrics(t *testing.T) {
 	require.Contains(t, text, `requorum_certificate_end_timestamp_seconds{name="",role="authority"}`)
 	require.Regexp(t, `requorum_certificate_end_timestamp_seconds{name="\w+",role="viewer"}`, text)
 	for _, line := range []string{
-		`requorum_clusters{state="Blocked"} 1`, `requorum_clusters{state="Unknown"} 0`, `requorum_machines{state="silent",zone="z0"} 1`,
+		`requorum_clusters{state="Blocked"} 1`, `requorum_clusters{state="Unknown"} 0`, `requorum_machines{state="silent",zone="z0"} 1`, `requorum_machines_lost{zone="z0"} 1`,
 		`requorum_volume_room{zone="z0"} 117`, `requorum_waiting_steps{resource="attach"} 7`, `requorum_ledger_loaded 1`,
 		`requorum_machines_unwell{health="sick",zone="z0"} 4`, `requorum_machines_unwell{health="failing",zone="z0"} 0`,
 		`requorum_fleet_paused 0`, `requorum_scheduler_silent 0`, `requorum_oldest_observation_seconds 0`,

@@ -9,13 +9,14 @@ import (
 
 	"github.com/coreos/go-semver/semver"
 	"github.com/spf13/cobra"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/snapshot"
 	"go.uber.org/zap"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/access"
+	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 func adoptExportCommand(g *globals) *cobra.Command {
@@ -37,13 +38,16 @@ func adoptExportCommand(g *globals) *cobra.Command {
 				return err
 			}
 			defer forget()
-			config, err := root.TLS()
+			config, err := root.Answering(cmd.Context())
 			if err != nil {
+				return err
+			}
+			if _, err := access.Read(cmd.Context(), client, api.NoteExport, name); err != nil && !errors.Is(err, rpc.ErrNoSuchCall) { // release 0.1 lists none
 				return err
 			}
 			saved := path + ".saved"
 			defer os.Remove(saved)
-			if _, err := snapshot.SaveWithVersion(cmd.Context(), zap.NewNop(), clientv3.Config{Endpoints: root.Endpoints, TLS: config}, saved); err != nil {
+			if _, err := snapshot.SaveWithVersion(cmd.Context(), zap.NewNop(), config, saved); err != nil {
 				return err
 			}
 			c, err := etcddir.OpenSnapshot(saved, false)

@@ -83,9 +83,9 @@ func execute(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		switch g.output {
 		case "text":
-			slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+			setLogger(slog.NewTextHandler)
 		case "json":
-			slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+			setLogger(slog.NewJSONHandler)
 		default:
 			return fmt.Errorf("-o takes text or json, not %q", g.output)
 		}

@@ -34,6 +34,8 @@ func TestVerifyBlamesNeitherACopyNorAClusterWithNoGateway(t *testing.T) {
 		require.Equal(c, []any{false, true, 3}, []any{v.OK, v.NoGateway, v.Agreeing}, v.Problem)
 		require.Contains(c, v.Problem, host)
 	})
+	u.run("adopt", "export", "shop", filepath.Join(t.TempDir(), "shop.db"), "--for", "3.7") // by a member's own address
+	require.Contains(t, u.run("events", "shop"), "began an export")
 
 	u.run("join", filepath.Join(sites, "gateway"), "--token-file", token, "--gateway", "--name", "clients", "--bind", host)
 	u.serve(filepath.Join(sites, "gateway"))

@@ -10,6 +10,7 @@ import (
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 type deedKey struct{}
@@ -75,4 +76,12 @@ func (s *Server) listEvents(ctx context.Context, name fleet.ClusterName) ([]flee
 	}
 	events, err := s.Store.Events(ctx, name)
 	return append([]fleet.Event{}, events...), err
+}
+
+func (s *Server) noteExport(ctx context.Context, name fleet.ClusterName) (none rpc.None, _ error) {
+	if err := api.CheckName(name); err != nil {
+		return none, err
+	}
+	s.Store.ListChange(ctx, name, "began an export of the whole database")
+	return none, nil
 }

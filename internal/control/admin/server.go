@@ -98,6 +98,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	})
 	api.GetSetup.Handle(mux, func(context.Context, rpc.None) (api.Setup, error) { return deps.Setup, nil })
 	api.AdmitTenant.Handle(mux, s.admitTenant)
+	api.NoteExport.Handle(mux, s.noteExport)
 	api.GiveOverride.Handle(mux, s.override)
 	api.SetPause.Handle(mux, s.setPause)
 	api.Prioritize.Handle(mux, s.prioritize)

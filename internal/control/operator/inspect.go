@@ -36,7 +36,11 @@ func (o *Operator) overview(summarize func(fleet.Cluster) message.Summary) api.O
 	records := slices.Collect(o.store.Each)
 	view.Clusters = slices.Grow(view.Clusters, len(records))
 	for _, r := range records {
-		view.Clusters = append(view.Clusters, summarize(r.Cluster))
+		row := summarize(r.Cluster)
+		if row.State == message.Recovering && len(view.Operators) == 0 { // nobody is bringing it back, and its record may be out of date
+			row.State = message.Unknown
+		}
+		view.Clusters = append(view.Clusters, row)
 	}
 	for id, m := range o.hints.machines() {
 		view.Machines = append(view.Machines, api.MachineView{

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"log/slog"
+	"os"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -21,10 +22,13 @@ func (a *agent) findLimits() {
 	var err error
 	a.kernel = kernelOf(a.Machine)
 	a.groups, err = a.kernel.Delegated()
-	if err != nil {
+	switch {
+	case err != nil:
 		slog.Warn("the members' control groups are not set up in full", "err", err)
-	} else if a.groups != "" {
+	case a.groups != "":
 		slog.Info("each member gets a control group", "under", a.groups)
+	case os.Getenv("INVOCATION_ID") != "": // systemd started the agent
+		slog.Warn("members get no control groups, so nothing limits one member's CPU or memory: that needs systemd 254, and control groups of version 2")
 	}
 }
 

@@ -36,6 +36,8 @@ var (
 	GetBackupURL = rpc.New[rpc.None, string]("admin/backup-url", pki.Admin)
 	// AdmitTenant gives a cluster's stable address and a certificate that opens it.
 	AdmitTenant = rpc.New[TenantRequest, TenantReply]("admin/tenant", pki.Admin)
+	// NoteExport lists among a cluster's events that the caller is about to save its whole database.
+	NoteExport = rpc.New[fleet.ClusterName, rpc.None]("admin/note-export", pki.Admin)
 	// GiveOverride records a data-loss override, unless the evidence is no longer the plan's.
 	GiveOverride = rpc.New[message.OverrideRequest, fleet.Override]("admin/override", pki.Admin).Ordered()
 	// SetPause pauses or resumes, and never shortens a pause. It returns the pause that is then in force, or nil.

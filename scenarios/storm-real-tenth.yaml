@@ -1,5 +1,5 @@
 # A tenth of storm-real's clusters, each with a tenth of its data, for scripts/real-storm-drill on one machine.
-# It needs 30 GB of disk.
+# It needs 40 GB of disk.
 fleet:
   topology: {zones: 3, racksPerZone: 2, machinesPerRack: 2, operators: 3}
   rebalance: false
@@ -10,10 +10,12 @@ fleet:
     - {name: kept3,  count: 2, members: 3, layout: [z0, z1, z2]}
     - {name: kept5,  count: 4, members: 5, layout: [z0, z1, z1, z2, z2]}
 traffic: {writesPerSecond: 90}
+compactEvery: 5m
+machineMemory: {percent: 20, least: 1GiB}
 groups:
-  - {name: lost3,  data: 200MB}
-  - {name: lost5,  data: 200MB}
-  - {name: large3, data: 800MB}
+  - {name: lost3,  data: 200MB, aged: true}
+  - {name: lost5,  data: 200MB, aged: true}
+  - {name: large3, data: 800MB, aged: true}
   - {name: kept3,  data: 1MB}
   - {name: kept5,  data: 1MB}
 faults:

@@ -1,6 +1,6 @@
 # The storm at real sizes, on plain hosts: docs/internals/many-hosts.md has the steps. Of the 60 clusters that lose quorum,
-# six hold 8 GB and the rest 2 GB. The zone's disks never return.
-# The racks are named so that no machine starts with more than 17 GB, which lets it run on disks of 24 GB.
+# six hold 8 GB and the rest 2 GB. They are aged and compacted, and the machines' memory is short. The zone's disks never return.
+# The racks are named so that no machine starts with more than 22 GB, which lets it run on disks of 32 GB.
 fleet:
   topology: {zones: 3, racksPerZone: 5, machinesPerRack: 8, operators: 3}
   rebalance: false
@@ -19,16 +19,18 @@ fleet:
     - {name: kept5b,  count: 8,  members: 5, layout: [z0, z0, z1, z1, z2]}
     - {name: kept5c,  count: 8,  members: 5, layout: [z0, z0, z1, z2, z2]}
 traffic: {writesPerSecond: 900}
+compactEvery: 5m
+machineMemory: {percent: 20, least: 4GiB}
 groups:
-  - {name: large3,  data: 8GB}
-  - {name: large5a, data: 8GB}
-  - {name: large5b, data: 8GB}
-  - {name: lost3a,  data: 2GB}
-  - {name: lost3b,  data: 2GB}
-  - {name: lost3c,  data: 2GB}
-  - {name: lost5a,  data: 2GB}
-  - {name: lost5b,  data: 2GB}
-  - {name: lost5c,  data: 2GB}
+  - {name: large3,  data: 8GB, aged: true}
+  - {name: large5a, data: 8GB, aged: true}
+  - {name: large5b, data: 8GB, aged: true}
+  - {name: lost3a,  data: 2GB, aged: true}
+  - {name: lost3b,  data: 2GB, aged: true}
+  - {name: lost3c,  data: 2GB, aged: true}
+  - {name: lost5a,  data: 2GB, aged: true}
+  - {name: lost5b,  data: 2GB, aged: true}
+  - {name: lost5c,  data: 2GB, aged: true}
   - {name: kept3,   data: 1MB}
   - {name: kept5a,  data: 1MB}
   - {name: kept5b,  data: 4MB}

@@ -70,6 +70,8 @@ func (sc *Scenario) read(root value) {
 				"spyEvery":        func(v value) { sc.SpyEvery = v.Duration(10*time.Millisecond, maxTime) },
 			})
 		},
+		"compactEvery":  func(v value) { sc.CompactEvery = v.Duration(time.Second, maxTime) },
+		"machineMemory": func(v value) { sc.Memory = readMemory(v) },
 		"groups": func(v value) {
 			v.List(func(v value) { groups, sc.Groups = append(groups, v), append(sc.Groups, readGroup(v)) })
 		},
@@ -99,6 +101,7 @@ func readGroup(v value) (g Group) {
 	v.Mapping(fields{
 		"name":       word(&g.Name),
 		"data":       func(v value) { g.Data = v.Size(0, maxData) },
+		"aged":       func(v value) { g.Aged = v.Boolean() },
 		"outcome":    word(&g.Outcome, Serves, Degraded, Blocked, Overridden, Either),
 		"generation": word(&g.Generation, SameGeneration, NewGeneration, AnyGeneration),
 	})

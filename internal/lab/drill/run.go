@@ -80,6 +80,8 @@ type Drill struct {
 	aborted bool
 	// original are the processes before any fault.
 	original []sim.Process
+	// groups is the directory of the machines' control groups, if their memory is limited.
+	groups string
 
 	// mu guards what follows, and each cluster's state.
 	mu sync.Mutex
@@ -106,8 +108,11 @@ func Run(ctx context.Context, sc Scenario, o Options) (r *report.Report, err err
 			return nil, err
 		}
 	}
-	defer func() { err = errors.Join(err, d.cleanUp(ctx)) }()
+	defer func() { err = errors.Join(err, d.cleanUp(ctx), d.removeGroups()) }()
 	if err := d.start(ctx); err != nil {
+		return nil, err
+	}
+	if err := d.confine(ctx); err != nil {
 		return nil, err
 	}
 	if err := d.prepare(ctx); err != nil || o.LoadOnly {
@@ -142,6 +147,8 @@ func (o Options) check(sc *Scenario) error {
 		return fleet.Refuse(fleet.Invalid, "a running fleet may span hosts, so it takes only the simulation's faults, on targets, and no `when`")
 	case o.Attach && (o.Contender != report.Requorum || len(sc.OperatorFlags)+len(sc.AgentFlags) > 0):
 		return fleet.Refuse(fleet.Invalid, "a running fleet has its operators already: it takes no contender and no operator flags")
+	case o.Contender != report.Requorum && sc.Memory != Memory{}:
+		return fleet.Refuse(fleet.Invalid, "the drill can't limit the memory of another contender's machines")
 	case o.Contender != report.Requorum:
 		return checkContender(o.Contender, sc)
 	}
@@ -226,6 +233,11 @@ func (d *Drill) prepare(ctx context.Context) error {
 		if c.tenant, err = traffic.Connect(config); err != nil {
 			return err
 		}
+		if c.group.Aged {
+			if err := c.tenant.Age(ctx); err != nil {
+				return err
+			}
+		}
 		return c.tenant.Prepare(ctx)
 	})
 	if err != nil {
@@ -235,7 +247,7 @@ func (d *Drill) prepare(ctx context.Context) error {
 		d.logf("loaded in %s", report.Seconds(time.Since(began)))
 		return nil
 	}
-	if err := d.subject.Arm(ctx); err != nil {
+	if err := cmp.Or(d.limitMemory(), d.subject.Arm(ctx)); err != nil {
 		return err
 	}
 	if err := d.awaitHealthy(ctx); err != nil {
@@ -265,6 +277,9 @@ func (d *Drill) exercise(ctx context.Context) time.Duration {
 	defer stop()
 	for _, c := range d.clusters {
 		wg.Go(func() { c.tenant.Run(running, d.epoch) })
+		if every := d.scenario.CompactEvery; every > 0 {
+			wg.Go(func() { c.tenant.KeepCompacting(running, every) })
+		}
 	}
 	wg.Go(func() { d.observe(running) })
 	for i, s := range d.scenario.Faults {

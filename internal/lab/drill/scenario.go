@@ -35,6 +35,9 @@ type Scenario struct {
 	Writes float64
 	// SpyEvery, unless zero, is how often every original member is sent a serializable read.
 	SpyEvery time.Duration
+	// CompactEvery, unless zero, is how often each cluster is compacted during the run.
+	CompactEvery time.Duration
+	Memory       Memory
 	// Groups say more about some clusters. The others hold no data and must serve.
 	Groups []Group
 	// Faults run one after another.
@@ -75,7 +78,9 @@ const (
 type Group struct {
 	Name string
 	// Data is how many bytes of values each is preloaded with.
-	Data       int64
+	Data int64
+	// Aged has each of its keys written once more, with compactions in between, which scatters the database's pages.
+	Aged       bool
 	Outcome    Outcome
 	Generation Renewal
 }

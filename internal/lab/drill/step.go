@@ -281,7 +281,7 @@ func (d *Drill) simulate(ctx context.Context, s Step, running []sim.Process, hit
 			case Pause:
 				done <- d.Fleet.Pause(ctx, target, volumes)
 			case Revive:
-				done <- d.Fleet.Revive(ctx, target)
+				done <- errors.Join(d.Fleet.Revive(ctx, target), d.confineRevived(ctx, target))
 			case Resume:
 				done <- d.Fleet.Resume(ctx, target)
 			case LosePackets:

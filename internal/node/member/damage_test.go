@@ -94,8 +94,12 @@ func TestAValueThatRotsUnderARunningMemberIsNeverUsed(t *testing.T) {
 		"a put that keeps the value": func(ctx context.Context, _ *process, _ *clientv3.Client, kv pb.KVClient) error {
 			return errOf(kv.Put(ctx, &pb.PutRequest{Key: key, IgnoreValue: true}))
 		},
-		"a compaction": func(ctx context.Context, _ *process, _ *clientv3.Client, kv pb.KVClient) error {
-			return errOf(kv.Compact(ctx, &pb.CompactionRequest{Revision: 5, Physical: true}))
+		"a compaction that deletes it": func(ctx context.Context, p *process, client *clientv3.Client, kv pb.KVClient) error {
+			return errOf(kv.Compact(ctx, &pb.CompactionRequest{Revision: p.c.put(client, string(key), "new"), Physical: true}))
+		},
+		"a read after a compaction that keeps it": func(ctx context.Context, p *process, client *clientv3.Client, kv pb.KVClient) error {
+			_, _ = kv.Compact(ctx, &pb.CompactionRequest{Revision: p.c.put(client, "filler0", ""), Physical: true}) // it may meet the damage itself
+			return get(ctx, p, client, kv)
 		},
 		"a defragmentation": func(ctx context.Context, p *process, _ *clientv3.Client, _ pb.KVClient) error {
 			return errOf(pb.NewMaintenanceClient(p.dial(p.c.tenant)).Defragment(ctx, &pb.DefragmentRequest{}))

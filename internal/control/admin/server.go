@@ -17,6 +17,7 @@ import (
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
 	"requorum/internal/node/backup"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
@@ -53,6 +54,8 @@ type Deps struct {
 	// ArchiveAll, if set, is given a blocked cluster, and fails unless the store then has every write that any of its copies may have.
 	// If it returns limits, that holds only for the copies which they cover.
 	ArchiveAll func(context.Context, fleet.Cluster) (*fleet.PartialDeletion, error)
+	// Report has a reconciler put a finding on a cluster's record.
+	Report func(context.Context, fleet.ClusterName, plan.Finding) error
 	// NoteCutover, if set, puts an adoption's cutover on record that only the cluster's members know of.
 	NoteCutover func(context.Context, fleet.ClusterName) error
 	// RefuseCopy, if set, fails for an adoption's copy that has not been cut over.

@@ -13,6 +13,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
@@ -92,14 +93,8 @@ func (s *Server) uploadOne(ctx context.Context, c fleet.Cluster, kept fleet.Copy
 	if err := s.Backups.NoteKept(ctx, storeOf(c), name, note); err != nil {
 		return err
 	}
-	record, err := s.Store.Get(ctx, c.Spec.Name)
-	if err != nil {
-		return err
-	} else if record.UID != c.UID || record.Generation != c.Generation || record.Phase != fleet.Open {
-		return fleet.Refuse(fleet.Busy, "%s is being recovered, and may need it", c.Spec.Name)
-	}
-	record.NoteUploaded(kept, u.Override)
-	if _, err := s.Store.Put(ctx, record, nil); err != nil {
+	uploaded := plan.CopyUploaded{UID: c.UID, Generation: c.Generation, Override: u.Override, Copy: kept}
+	if err := s.Report(ctx, c.Spec.Name, uploaded); err != nil {
 		return err
 	}
 	slog.Info("a kept copy is in the backup store, and leaves its machine", "cluster", c.Spec.Name, "copy", kept.String(), "key", u.Uploaded)

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 )
@@ -47,15 +47,7 @@ func (o *Operator) storeLastWrites(ctx context.Context, c fleet.Cluster, agent s
 }
 
 func (o *Operator) noteLastWritesStored(ctx context.Context, c fleet.Cluster) error {
-	_, err := within(ctx, ledgerTimeout, func(ctx context.Context) (ledger.Record, error) {
-		now, err := o.store.Get(ctx, c.Spec.Name)
-		if err != nil || now.UID != c.UID || !now.OwesLastWrites() {
-			return now, err
-		}
-		now.SettleLastWrites()
-		return o.store.Put(ctx, now, nil)
-	})
-	return err
+	return o.report(ctx, c.Spec.Name, plan.LastWritesStored{UID: c.UID})
 }
 
 // expectGoesOn fails unless a volume's log is shown to go on from the store's last entry, if there is one.
@@ -71,15 +63,7 @@ func (o *Operator) expectGoesOn(ctx context.Context, c fleet.Cluster, agent stri
 
 // noteBased strikes off the snapshot that a record wanted, unless it has since come to want another.
 func (o *Operator) noteBased(ctx context.Context, c fleet.Cluster) error {
-	_, err := within(ctx, ledgerTimeout, func(ctx context.Context) (ledger.Record, error) {
-		now, err := o.store.Get(ctx, c.Spec.Name)
-		if err != nil || now.UID != c.UID || now.Baseless != c.Baseless {
-			return now, err
-		}
-		now.Baseless = 0
-		return o.store.Put(ctx, now, nil)
-	})
-	return err
+	return o.report(ctx, c.Spec.Name, plan.BaseStored{UID: c.UID, Baseless: c.Baseless})
 }
 
 // expectStored fails unless the operators' own store has a snapshot that a machine says it has stored.

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
 	"requorum/internal/node/backup"
@@ -25,12 +24,10 @@ const (
 
 // Why a cluster was not compared, or not blocked.
 var (
-	errNotServing   = errors.New("it is being recovered, or waits for a person")
-	errLeaderless   = errors.New("no member answers as its leader")
-	errPausedBehind = errors.New("it lacks writes that the store has, and serves until its pause ends")
-	errUncompared   = errors.New("its leader's agent has not compared it, and may need an upgrade")
-	errUndoubted    = errors.New("the store has no last entry that may be another installation's")
-	errUnowned      = errors.New("the store does not show this installation as its owner")
+	errLeaderless = errors.New("no member answers as its leader")
+	errUncompared = errors.New("its leader's agent has not compared it, and may need an upgrade")
+	errUndoubted  = errors.New("the store has no last entry that may be another installation's")
+	errUnowned    = errors.New("the store does not show this installation as its owner")
 )
 
 // compareWithStore blocks the owned clusters that lack what the backup store has, and frees those that no longer do.
@@ -96,28 +93,44 @@ func (o *Operator) compareOneWithStore(ctx context.Context, name fleet.ClusterNa
 	case err != nil:
 		return err
 	case r.BehindStore():
-		if blocked := r.Cluster; o.pauseOf(blocked) != nil || !o.lift(ctx, &r.Cluster, end) {
-			return o.noteBehind(ctx, blocked)
+		if !plan.MayLiftHold(&r.Cluster, o.pauseOf(r.Cluster) != nil) || !o.hasStoresEnd(ctx, r.Cluster, end) {
+			return o.noteBehind(ctx, r.Cluster)
+		} else if !o.ownsStore(ctx) {
+			return errUnowned
 		}
-		return o.putCompared(ctx, r, end)
+		return o.reportOn(ctx, r, plan.HasStoresEnd{})
 	case end.Index == 0 || end.Term.Generation() > plan.LastStoredGeneration:
 		return nil
-	case !servesOwnHistory(r.Cluster):
-		return errNotServing
+	case !r.ServesOwnHistory():
+		return plan.ErrNotServing
 	}
 	if lacks, err := o.lacks(ctx, r.Cluster, end); !lacks {
 		return err
 	}
-	return o.blockBehindStore(ctx, r.Cluster, end)
+	return o.reportBehind(ctx, name, plan.LacksStoresEnd{UID: r.UID, Generation: r.Generation, End: end})
 }
 
-// lift ends a block if the store has lost what the cluster lacked, or if the cluster turns out to lack nothing.
-func (o *Operator) lift(ctx context.Context, c *fleet.Cluster, end fleet.Position) bool {
-	blocked := *c
-	if c.LiftIfStoreEnds(end) {
-		return o.goesOnFromWhatIsLeft(ctx, blocked)
+// reportBehind reports a finding that may block a cluster, and keeps any such block in the store too.
+func (o *Operator) reportBehind(ctx context.Context, name fleet.ClusterName, f plan.Finding) error {
+	if !o.ownsStore(ctx) { // a copy that has claimed it meanwhile must not stop the original
+		return errUnowned
 	}
-	return c.LiftBehindStore() && o.sealedLogAgrees(ctx, blocked, end)
+	if err := o.report(ctx, name, f); err != nil {
+		return err
+	}
+	r, err := o.store.Get(ctx, name)
+	if err != nil {
+		return err
+	}
+	return o.noteBehind(ctx, r.Cluster)
+}
+
+// hasStoresEnd reports whether the store has lost what a blocked cluster lacked, or the cluster turns out to lack nothing.
+func (o *Operator) hasStoresEnd(ctx context.Context, c fleet.Cluster, end fleet.Position) bool {
+	if end.Compare(c.Hold.Reach) < 0 {
+		return o.goesOnFromWhatIsLeft(ctx, c)
+	}
+	return o.sealedLogAgrees(ctx, c, end)
 }
 
 // goesOnFromWhatIsLeft reports whether a blocked cluster has all that the store still shows, in damaged objects too.
@@ -137,49 +150,6 @@ func (o *Operator) goesOnFromWhatIsLeft(ctx context.Context, c fleet.Cluster) bo
 	}
 	ways, _ := o.backups.Tails(ctx, stored, b.Guaranteed, fleet.Moment{Revision: b.GuaranteedRevision, Time: time.Now()}) // with none, it stays blocked
 	return o.fillTail(ctx, c, slices.DeleteFunc(ways, func(way fleet.ArchiveGap) bool { return way.After != left.Last })) == nil
-}
-
-func servesOwnHistory(c fleet.Cluster) bool {
-	return c.Phase == fleet.Open && c.Hold == nil && c.Dispute == "" && c.Override == nil && !c.Deleting
-}
-
-// blockBehindStore records what was found of a generation. The record has often changed in other ways meanwhile.
-func (o *Operator) blockBehindStore(ctx context.Context, compared fleet.Cluster, end fleet.Position) error {
-	return o.blockUnless(ctx, compared.Spec.Name, end, func(c fleet.Cluster) error {
-		if c.UID != compared.UID || c.Generation != compared.Generation || !servesOwnHistory(c) {
-			return errNotServing
-		} else if o.pauseOf(c) != nil {
-			return errPausedBehind
-		}
-		return nil
-	})
-}
-
-// blockUnless blocks a cluster for an entry, unless there is an objection to its record as that is then.
-func (o *Operator) blockUnless(ctx context.Context, name fleet.ClusterName, end fleet.Position, objection func(fleet.Cluster) error) error {
-	for {
-		r, err := o.store.Get(ctx, name)
-		if err != nil || r.BehindStore() {
-			return err
-		} else if err := objection(r.Cluster); err != nil {
-			return err
-		}
-		r.BlockBehindStore(end)
-		if err := o.putCompared(ctx, r, end); fleet.ReasonOf(err) != fleet.Mismatch {
-			return err
-		}
-	}
-}
-
-func (o *Operator) putCompared(ctx context.Context, r ledger.Record, end fleet.Position) error {
-	if !o.ownsStore(ctx) { // a copy that has claimed it meanwhile must not stop the original
-		return errUnowned
-	}
-	if _, err := o.store.Put(ctx, r, nil); err != nil {
-		return err
-	}
-	slog.Warn("a cluster was compared with the backup store", "cluster", r.Spec.Name, "stored", end, "blocked", r.BehindStore())
-	return o.noteBehind(ctx, r.Cluster)
 }
 
 // noteBehind keeps a block in the store too, for a ledger that has to be rebuilt.

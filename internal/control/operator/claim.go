@@ -11,13 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 	"requorum/internal/node/backup"
-	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
 
@@ -107,7 +103,7 @@ func describeMissed(names []fleet.ClusterName, missed map[fleet.ClusterName]erro
 func (o *Operator) compareClaimed(ctx context.Context, name fleet.ClusterName) error {
 	err := o.compareOneWithStore(ctx, name)
 	r, _ := o.store.Cached(name)
-	if errors.Is(err, errPausedBehind) {
+	if errors.Is(err, plan.ErrPaused) {
 		return o.shut(ctx, r.Cluster, func(context.Context, backup.Cluster, fleet.Position) (bool, error) { return true, nil })
 	}
 	if !r.BehindStore() {
@@ -133,9 +129,9 @@ func (o *Operator) expectSealedOrAgreed(ctx context.Context, name fleet.ClusterN
 	case err != nil || r.Deleting || r.Inherited:
 		return err
 	case r.BehindStore() && r.Override != nil:
-		return errNotServing
+		return plan.ErrNotServing
 	case r.BehindStore():
-		return o.sealBlocked(ctx, r.Cluster, func(m fleet.Member) bool { return m.Machine != "" })
+		return o.awaitSeals(ctx, name)
 	}
 	stored := backup.Cluster{Name: name, UID: r.UID}
 	end, err := o.backups.End(ctx, stored)
@@ -166,47 +162,19 @@ func (o *Operator) shut(ctx context.Context, c fleet.Cluster, mayLack func(conte
 	} else if may, err := mayLack(ctx, stored, end); !may {
 		return cmp.Or(err, errUndoubted)
 	}
-	err = o.blockUnless(ctx, c.Spec.Name, end, func(now fleet.Cluster) error {
-		if now.UID != c.UID || !now.MayBlockBehindStore() {
-			return errNotServing
-		}
-		return nil
-	})
-	if err != nil {
+	if err := o.reportBehind(ctx, c.Spec.Name, plan.MayLackClaimedEnd{UID: c.UID, End: end}); err != nil || o.pauseOf(c) == nil {
 		return err
 	}
-	return o.sealIfPaused(ctx, c)
+	return o.awaitSeals(ctx, c.Spec.Name) // a paused cluster's own reconciler is in no hurry
 }
 
-// sealIfPaused stops the members of a blocked cluster that has no worker to do so.
-func (o *Operator) sealIfPaused(ctx context.Context, c fleet.Cluster) error {
-	return o.sealSomeIfPaused(ctx, c, func(fleet.Member) bool { return true })
-}
-
-func (o *Operator) sealSomeIfPaused(ctx context.Context, c fleet.Cluster, wanted func(fleet.Member) bool) error {
-	if o.pauseOf(c) == nil {
-		return nil
+// awaitSeals fails unless every member of a blocked cluster has been stopped.
+func (o *Operator) awaitSeals(ctx context.Context, name fleet.ClusterName) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	err := o.report(ctx, name, plan.ClaimWaits{})
+	if failed, is := errors.AsType[stepFailure](err); is {
+		return fmt.Errorf("it is blocked, and may still serve, since %s could not be sealed: %w", failed.volume, failed.cause)
 	}
-	r, err := o.store.Get(ctx, c.Spec.Name)
-	if err != nil || !r.BehindStore() || r.Override != nil {
-		return err
-	}
-	return o.sealBlocked(ctx, r.Cluster, wanted)
-}
-
-func (o *Operator) sealBlocked(ctx context.Context, c fleet.Cluster, wanted func(fleet.Member) bool) error {
-	var all errgroup.Group
-	for _, m := range c.Members {
-		if !wanted(m) {
-			continue
-		}
-		all.Go(func() error {
-			seal := message.TestifyRequest{VolumeRef: message.VolumeRef{UID: c.UID, Volume: m.Volume}, Seal: c.Generation}
-			if _, err := ask(ctx, archiveTimeout, api.Testify, o.Agents, o.hints.machine(m.Machine).Agent, seal); err != nil {
-				return fmt.Errorf("it is blocked, and may still serve, since %s could not be sealed: %w", m.Volume, err)
-			}
-			return nil
-		})
-	}
-	return all.Wait()
+	return err
 }

@@ -147,7 +147,7 @@ func testAClaimFailsWhileABlockedClusterMayStillServe(t *testing.T) {
 	require.NoError(t, o.compareAllWithStore(t.Context(), 0))
 
 	require.NoError(t, o.change(t.Context(), func(c *fleet.Cluster) { c.Override = new(fleet.Override) }))
-	require.ErrorIs(t, o.compareAllWithStore(t.Context(), 0), errNotServing, "the choice has yet to be carried out")
+	require.ErrorIs(t, o.compareAllWithStore(t.Context(), 0), plan.ErrNotServing, "the choice has yet to be carried out")
 }
 
 func TestAClaimTakesNoFlushForAComparison(t *testing.T) {
@@ -184,9 +184,9 @@ func testAClaimShutsAClusterThatItCannotCompare(t *testing.T) {
 		shut   bool
 	}{
 		"leaderless":          {func(*fleet.Cluster) {}, errLeaderless, true},
-		"being recovered":     {(*fleet.Cluster).Close, errNotServing, true},
-		"about to open":       {(*fleet.Cluster).Begin, errNotServing, true},
-		"a person has chosen": {func(c *fleet.Cluster) { c.CloseForOverride(fleet.Override{}) }, errNotServing, false},
+		"being recovered":     {(*fleet.Cluster).Close, plan.ErrNotServing, true},
+		"about to open":       {(*fleet.Cluster).Begin, plan.ErrNotServing, true},
+		"a person has chosen": {func(c *fleet.Cluster) { c.CloseForOverride(fleet.Override{}) }, plan.ErrNotServing, false},
 	} {
 		o := takeOver(t)
 		api.LookMember.Handle(o.mux, func(context.Context, api.LookRequest) (none message.MemberState, _ error) { return none, nil })
@@ -231,7 +231,7 @@ func testOnlyAClaimSealsAPausedClusterThatIsBehind(t *testing.T) {
 		return none, nil
 	})
 	require.NoError(t, o.change(t.Context(), func(c *fleet.Cluster) { c.Pause = &fleet.Pause{Until: time.Now().Add(time.Hour)} }))
-	require.ErrorIs(t, o.compareOneWithStore(t.Context(), "a"), errPausedBehind)
+	require.ErrorIs(t, o.compareOneWithStore(t.Context(), "a"), plan.ErrPaused)
 	require.Equal(t, fleet.Open, o.bed.Record("a").Phase)
 
 	require.ErrorContains(t, o.compareAllWithStore(t.Context(), 0), "a.3 could not be sealed")
@@ -269,27 +269,4 @@ func testABlockStandsWhileTheStoreShowsAnythingThatTheClusterMayLack(t *testing.
 	require.True(t, blocked(), "only the last has gone")
 	require.NoError(t, os.RemoveAll(filepath.Dir(segments[0])))
 	require.False(t, blocked())
-}
-
-func TestAPausedClusterThatIsBehindIsSealedOnceItsMembersAreHeard(t *testing.T) {
-	bubble.Parallel(t, testAPausedClusterThatIsBehindIsSealedOnceItsMembersAreHeard)
-}
-
-func testAPausedClusterThatIsBehindIsSealedOnceItsMembersAreHeard(t *testing.T) {
-	o := takeOver(t)
-	o.peers = &peers{o: o.Operator, alive: []fleet.OperatorID{o.id}}
-	var sealed atomic.Bool
-	api.Testify.Handle(o.mux, func(_ context.Context, req message.TestifyRequest) (none fleet.Testimony, _ error) {
-		sealed.Store(req.Volume == "a.1" && req.Seal == 1)
-		return none, nil
-	})
-	require.NoError(t, o.change(t.Context(), func(c *fleet.Cluster) {
-		c.Pause = &fleet.Pause{Until: time.Now().Add(time.Hour)}
-		c.BlockBehindStore(takenEnd)
-	}))
-	go o.notePausedBlocks(t.Context())
-	require.Eventually(t, func() bool {
-		o.hints.take("m", api.Report{Full: true, Volumes: []api.VolumeHint{{Volume: "a.1", UID: "u", Running: true}}}, true)
-		return sealed.Load()
-	}, time.Minute, 10*time.Millisecond)
 }

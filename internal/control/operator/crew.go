@@ -108,8 +108,6 @@ func (c *crew) nudgeAll() {
 }
 
 func (c *crew) run(ctx context.Context) {
-	go c.o.notePausedBlocks(ctx)
-	go c.o.unstallPaused(ctx)
 	go c.turns.spaceCollections(ctx)
 	go func() {
 		var next time.Time
@@ -163,7 +161,7 @@ func (c *crew) consider(name fleet.ClusterName, why cause, mayHold bool) (held b
 	if ok && mayHold && c.turns.holdRepairs(c.heldSince) > 0 && (why&grave == 0 || !c.urgent(r.Cluster)) {
 		return true // a zone's loss wakes every cluster, and a worker for each would crowd out the few that are down
 	}
-	if ok && c.mayWork(r.Cluster) && reconcile.NeedsLook(view{c.o, name}, time.Now(), &r.Cluster) {
+	if ok && reconcile.NeedsLook(view{c.o, name}, time.Now(), &r.Cluster) {
 		c.hire(&r.Cluster)
 	}
 	return false
@@ -185,7 +183,7 @@ func (c *crew) hire(r *fleet.Cluster) {
 		c.mu.Unlock()
 		c.wake(name) // news may have come while it was leaving
 	}
-	if r.Phase != fleet.Open || r.Blocked != nil || !c.o.hints.survey(*r).Stricken() {
+	if r.Phase != fleet.Open || r.Blocked != nil || c.o.pauseOf(*r) != nil || !c.o.hints.survey(*r).Stricken() {
 		go work()
 		return
 	}
@@ -205,6 +203,7 @@ func (c *crew) worker(name fleet.ClusterName) *worker {
 	return c.workers[name]
 }
 
+// mayWork reports whether the cluster may be given optional work.
 func (c *crew) mayWork(r fleet.Cluster) bool {
 	return c.o.peers.owner(r.Spec.Name) == c.o.id && c.o.pauseOf(r) == nil
 }

@@ -8,6 +8,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
+	"requorum/internal/core/plan"
 	"requorum/internal/core/reconcile"
 	"requorum/internal/wire/api"
 )
@@ -70,9 +71,5 @@ func (o *Operator) listFound(ctx context.Context, keeper fleet.MachineID, ref mi
 		return err
 	}
 	t.Machine = keeper // an agent speaks for no other machine
-	if listed := record.ListFound(t); !listed {
-		return nil
-	}
-	_, err = o.store.Put(ctx, record, nil)
-	return err
+	return o.reportOn(ctx, record, plan.UnlistedMirror(t))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -17,19 +18,16 @@ func (o *Operator) raiseLeaseBound(ctx context.Context, req api.LeaseBound) (non
 	if caller := rpc.Caller(ctx); !o.has(fleet.MachineID(caller.Name), req.Identity.Volume) {
 		return none, fleet.Refuse(fleet.Mismatch, "%s does not have the volume %s", caller, req.Identity.Volume)
 	}
-	r, err := o.store.Get(ctx, name)
+	read, err := o.store.Get(ctx, name)
 	if err != nil {
 		return none, err
 	}
-	before := r.LeaseBound
+	r := read.Cluster // as it would be
 	if refusal := r.RaiseLeaseBound(req.Identity, req.Longest); refusal != nil {
 		return none, refusal
 	}
 	if err := o.backups.NoteLeaseBound(ctx, backup.Cluster{Name: name, UID: r.UID}, r.LeaseBound.Longest); err != nil {
 		return none, fmt.Errorf("the backup store: %w", err)
 	}
-	if r.LeaseBound != before {
-		_, err = o.store.Put(ctx, r, nil) // the agent asks again if the record has changed meanwhile
-	}
-	return none, err
+	return none, o.reportOn(ctx, read, plan.LongerLease{By: req.Identity, TTL: req.Longest}) // the agent asks again if the record has changed meanwhile
 }

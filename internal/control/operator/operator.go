@@ -187,6 +187,7 @@ func Run(ctx context.Context, cfg Config) error {
 		resident.Mount(mux)
 		group.Go(func() error { resident.Run(ctx, o.store); return nil })
 	}
+	deps.Report = o.report
 	people := admin.Mount(mux, deps)
 	adoptions := o.mountAdopter(mux, people)
 
@@ -205,7 +206,7 @@ func Run(ctx context.Context, cfg Config) error {
 		func(ctx context.Context) { o.finishRestores(ctx, people) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
 		adoptions.Run,
-		o.hints.run, o.listener.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.lapseOverrides, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.mendArchives, o.compareWithStore, o.gatherLateBackups,
+		o.hints.run, o.listener.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.mendArchives, o.compareWithStore, o.gatherLateBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}

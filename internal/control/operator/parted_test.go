@@ -47,7 +47,7 @@ func TestAnOverrideDisownsTheStoresHistoryUnlessThatIsKnownToBeTheClusters(t *te
 				require.NoError(t, o.noteBehind(ctx, c))
 			}
 			if test.freed {
-				c.LiftBehindStore()
+				c.Hold, c.Blocked = nil, nil
 			}
 			if test.agreed {
 				require.NoError(t, o.backups.NoteSameHistory(ctx, takenCluster, takenEnd))

@@ -142,7 +142,7 @@ func (w *worker) share(ctx context.Context, effect reconcile.Effect) bool {
 func (w *worker) note(ctx context.Context, effect reconcile.Effect) bool {
 	switch e := effect.(type) {
 	case reconcile.Decided:
-		if e.Decision.Conclusion != w.conclusion {
+		if e.Decision.Conclusion != w.conclusion && e.Decision.Conclusion != "" {
 			w.log.Info(e.Decision.Conclusion, "generation", e.Seen.Cluster.Generation, "verdict", e.Decision.Verdict)
 		}
 		w.conclusion = e.Decision.Conclusion

@@ -38,8 +38,3 @@ func (h *hints) sightAt(now time.Time) detect.Sight {
 func (h *hints) survey(c fleet.Cluster) detect.Survey {
 	return detect.SurveyOf(c, h.sightAt(time.Now()))
 }
-
-func (h *hints) outage(c fleet.Cluster) fleet.Span {
-	now := time.Now()
-	return detect.Outage(c, now, h.sightAt(now))
-}

@@ -25,7 +25,8 @@ func (v view) Cached() *reconcile.Record {
 }
 
 func (v view) Surround(seen *plan.Observation)            { v.o.surroundings(seen) }
-func (v view) Owns(c *fleet.Cluster) bool                 { return v.o.crew.mayWork(*c) }
+func (v view) Owns(c *fleet.Cluster) bool                 { return v.o.peers.owner(c.Spec.Name) == v.o.id }
+func (v view) Paused(c *fleet.Cluster) bool               { return v.o.pauseOf(*c) != nil }
 func (v view) Lives(uid fleet.ClusterUID) bool            { return v.o.lives(uid) }
 func (v view) MirrorsDue(c *fleet.Cluster) bool           { return v.o.mirrorsDue(*c) }
 func (v view) AwaitsBase(c *fleet.Cluster) bool           { return v.o.backupTurns.awaitsBase(*c) }

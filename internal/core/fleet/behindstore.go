@@ -10,6 +10,11 @@ func (c Cluster) MayBlockBehindStore() bool {
 	return c.Opened != 0 && c.Hold == nil && c.Dispute == "" && c.Override == nil && !c.AwaitsOverride() && !c.Deleting && !c.Inherited
 }
 
+// ServesOwnHistory reports whether the cluster is open, and nothing on record speaks against what it serves.
+func (c Cluster) ServesOwnHistory() bool {
+	return c.Phase == Open && c.Hold == nil && c.Dispute == "" && c.Override == nil && !c.Deleting
+}
+
 // BlockBehindStore blocks a cluster whose log does not go on from the store's last entry.
 func (c *Cluster) BlockBehindStore(end Position) {
 	c.Hold = &Hold{Plan: fmt.Sprintf("b%x", uint64(end.Index)), Cause: Behind, Reach: end, Why: fmt.Sprintf(
@@ -18,17 +23,4 @@ func (c *Cluster) BlockBehindStore(end Position) {
 			"It also serves again once all that they lack is out of the store, as when %[2]s/%[3]s/ and ~log/%[2]s/%[3]s/ are moved away", end, c.Spec.Name, c.UID)}
 	c.Blocked = c.Hold.Block()
 	c.Close()
-}
-
-// LiftIfStoreEnds ends that block if the store has lost the entry, and no person has chosen yet. The cluster is then recovered.
-func (c *Cluster) LiftIfStoreEnds(end Position) (lifted bool) {
-	return c.BehindStore() && end.Compare(c.Hold.Reach) < 0 && c.LiftBehindStore()
-}
-
-// LiftBehindStore ends that block, unless a person has chosen.
-func (c *Cluster) LiftBehindStore() (lifted bool) {
-	if lifted = c.BehindStore() && c.Override == nil; lifted {
-		c.Hold, c.Blocked = nil, nil
-	}
-	return lifted
 }

@@ -11,6 +11,10 @@ import (
 func Halt(o Observation, cause error) Decision {
 	why := fmt.Sprintf("a bug in Requorum has stopped all work on it (%v); the operator's log has the stack", cause)
 	d := Decision{Verdict: Blocked, Conclusion: "The cluster needs a person: " + why + "."}
+	if o.Finding != nil || o.Paused { // no look has asked whether it serves, or none of that is acted on
+		d.Refusal = fleet.Refuse(fleet.Halted, "%s", why)
+		return d
+	}
 	serves := false
 	for _, s := range o.Volumes {
 		serves = serves || o.Cluster.Phase == fleet.Open && s.Member != nil && s.Member.Proved

@@ -57,6 +57,12 @@ type Observation struct {
 	Chores Chores
 	// Comparison is the result of a Compare step, given once.
 	Comparison *Comparison
+
+	// Paused is set while a person has paused the cluster or the fleet. Only then is Reports set, to what the agents' reports say.
+	Paused  bool
+	Reports detect.Survey
+	// Finding, if set, is all that is decided on. The observation then needs only Now, Cluster and Paused besides.
+	Finding Finding
 }
 
 // Policy is what an operator was configured with.

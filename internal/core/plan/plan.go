@@ -33,6 +33,12 @@ type planner struct {
 
 // Next decides what to do about a cluster.
 func Next(o Observation, memory Memory) Decision {
+	switch {
+	case o.Finding != nil:
+		return nextFromFinding(o)
+	case o.Paused:
+		return nextInPause(o, memory)
+	}
 	o = o.withMaintained()
 	if d, can := nextWithoutSick(o, memory); can {
 		return d
@@ -85,11 +91,19 @@ func next(o Observation, memory Memory) Decision {
 		p.next.DownSince = o.Outage.Began(since)
 	}
 	p.next.NoteOutage(o.Outage)
-	p.next.StartUnknown = !p.next.DownSince.IsZero() && p.startUnknown()
-	if !reflect.DeepEqual(p.next, p.Cluster) {
-		p.out.Record = &p.next
+	return p.decision()
+}
+
+// decision ends a call of Next. It has a record only if that has changed.
+func (p *planner) decision() Decision {
+	if p.Finding == nil { // which comes with no word of the outage
+		p.next.StartUnknown = !p.next.DownSince.IsZero() && p.startUnknown()
 	}
-	return p.out
+	d := p.out
+	if !reflect.DeepEqual(p.next, p.Cluster) {
+		d.Record = &p.next
+	}
+	return d
 }
 
 // followPhase does what the record's phase calls for, unless the volumes first correct its members.

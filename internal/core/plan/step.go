@@ -36,6 +36,8 @@ type Decision struct {
 	WantsArchive bool
 	// Due, unless zero, is when the first grace that is running ends.
 	Due time.Time
+	// Refusal says why the observation's Finding does not apply, if it does not.
+	Refusal *fleet.Refusal
 
 	// The rest is for people.
 	Verdict    Verdict

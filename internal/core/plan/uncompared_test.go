@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 )
 
@@ -248,15 +249,21 @@ func TestVotersThatServeOutOfSightAreNotRecoveredForALateKeeper(t *testing.T) {
 func TestInAPauseAStartIsReleasedOnlyByAProvedQuorum(t *testing.T) {
 	for _, begin := range []func() (*scene, fleet.MirrorID){lateKeeper, outrun} {
 		s, id := begin()
-		after := Unstall(s.Observation).Record
+		after := stalledInPause(s).Record
 		require.NotNil(t, after)
 		require.Equal(t, fleet.Released, after.Mirror(id).State)
 
 		s.Cluster = *after
-		require.Nil(t, Unstall(s.Observation).Record, "no mirror is made")
+		require.Nil(t, stalledInPause(s).Record, "no mirror is made")
 
 		s, _ = begin()
 		s.loseQuorum()
-		require.Nil(t, Unstall(s.Observation).Record)
+		require.Nil(t, stalledInPause(s).Record)
 	}
+}
+
+func stalledInPause(s *scene) Decision {
+	o := s.Observation
+	o.Paused, o.Reports = true, detect.Survey{Voters: 3, Serving: 2, Stalled: true}
+	return Next(o, nil)
 }

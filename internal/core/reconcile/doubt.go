@@ -12,6 +12,9 @@ import (
 // NeedsLook reports whether the record or the reports leave any doubt that there is nothing to do.
 // A cluster has a reconciler only while they do.
 func NeedsLook(view View, now time.Time, c *fleet.Cluster) bool {
+	if view.Paused(c) {
+		return plan.DueInPause(c, detect.SurveyOf(*c, view.Sighting), view.Sighting)
+	}
 	if !c.Settled() {
 		return true
 	}

@@ -75,7 +75,7 @@ func (r *Reconciler) follow() *plan.Observation {
 	c, t := &r.record.Cluster, r.trail
 	r.trail.replies = nil
 	stale := t.version != r.record.Version || r.now.Sub(t.lookedAt) > followFor || r.now.Sub(r.floorsAt) > 2*followFor
-	if !onCourse(c) || t.surprised || stale || len(t.replies) == 0 && !r.commanding() {
+	if r.paused || !onCourse(c) || t.surprised || stale || len(t.replies) == 0 && !r.commanding() {
 		return nil
 	}
 	seen := new(*t.seen)

@@ -34,7 +34,7 @@ func (l *look) judgeHurry() {
 	}
 	survey := l.r.survey(l.cluster)
 	l.hurried = survey.Hurried()
-	l.early = !l.hurried && l.r.reconciles && survey.ExpectsAlarm()
+	l.early = !l.hurried && l.r.reconciles && !l.r.paused && survey.ExpectsAlarm()
 	if l.hurried || l.early {
 		l.cut()
 	} else if survey.Rejoining {

@@ -185,6 +185,9 @@ func (r *Reconciler) complete(seen *plan.Observation, found fleet.Floors) {
 		seen.Volumes[v] = s
 	}
 	r.view.Surround(seen)
+	if seen.Paused = r.paused; r.paused {
+		seen.Reports = detect.SurveyOf(*c, r.view.Sighting)
+	}
 	seen.AwaitsBase, seen.Archiving, seen.Outage = r.view.AwaitsBase(c), r.view.Archiving(c), detect.Outage(*c, r.now, r.view.Sighting)
 	seen.Now, seen.Floors, seen.Mirrors = r.now, r.view.Floors(c.UID), r.heardOfMirrors(c)
 	seen.MirrorsAt = maps.Clone(r.mirrorsAt)

@@ -135,7 +135,7 @@ func (r *Reconciler) raiseFloors(uid fleet.ClusterUID, floors fleet.Floors) {
 func (l *look) conclude() {
 	r, c := l.r, l.cluster
 	l.close()
-	if l.hurried || l.early {
+	if !r.paused && (l.hurried || l.early) {
 		r.emit(Hurry{})
 	}
 	for _, q := range l.inquiries {

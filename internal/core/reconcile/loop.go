@@ -6,6 +6,7 @@ import (
 	"requorum/internal/core/admission"
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
 )
 
 const (
@@ -22,6 +23,8 @@ type loop struct {
 	record *Record
 	// reconciles is false for one that takes a single look or pass.
 	reconciles, finished bool
+	// paused is set for one that began in a pause. It is never in a hurry.
+	paused bool
 	// since is when the trouble began, and passed is when its last pass ended.
 	since, passed time.Time
 	standing      Standing
@@ -48,12 +51,21 @@ type loop struct {
 
 func (r *Reconciler) start() {
 	r.reconciles, r.since, r.passed = true, r.now, r.now
+	if cached := r.view.Cached(); cached != nil {
+		r.paused = r.view.Paused(&cached.Cluster)
+	}
 	r.round()
 }
 
-func (r *Reconciler) once(record *Record) {
-	r.record, r.since = record, r.now
-	r.lookAndDecide(false)
+func (r *Reconciler) note(e Note) {
+	r.record, r.since = e.Record, r.now
+	r.decide(&decision{seen: &plan.Observation{Now: r.now, Cluster: e.Record.Cluster, Paused: r.view.Paused(&e.Record.Cluster), Finding: e.Finding}})
+}
+
+// hasCharge reports whether the reconciler may go on. It ends when a pause begins or ends, so that no step which was queued
+// before a pause is taken in it, and the waits of a recovery begin anew after it.
+func (r *Reconciler) hasCharge(c *fleet.Cluster) bool {
+	return r.view.Owns(c) && r.view.Paused(c) == r.paused
 }
 
 func (r *Reconciler) inspect(record *Record) {
@@ -70,19 +82,23 @@ func (r *Reconciler) round() {
 	if cached != nil && (r.record == nil || cached.Version > r.record.Version) {
 		r.record = &Record{cached.Clone(), cached.Version}
 	}
-	if cached == nil || !r.view.Owns(&r.record.Cluster) {
+	if cached == nil || !r.hasCharge(&r.record.Cluster) {
 		r.finish()
 		return
 	}
 	held := r.view.Load().HoldRepairs(r.now, r.passed)
 	pause := max(routineDelay-r.now.Sub(r.since), held)
 	urgent := r.urgent(&r.record.Cluster)
-	r.recount(standingOf(&r.record.Cluster, urgent))
+	if !r.paused {
+		r.recount(standingOf(&r.record.Cluster, urgent))
+	}
 	if urgent || pause <= 0 {
 		r.pass(urgent)
 		return
 	}
 	switch survey := r.survey(&r.record.Cluster); {
+	case r.paused:
+		r.rest(pause)
 	case r.aboutToGoOn(): // a look would only find the member between two steps
 		r.rest(max(CatchUpEvery, held/2))
 	case survey.Presses(held > 0):
@@ -115,7 +131,7 @@ func (r *Reconciler) rest(pause time.Duration) {
 		r.finish()
 		return
 	}
-	r.following = onCourse(c) && r.commanding()
+	r.following = !r.paused && onCourse(c) && r.commanding()
 	r.after(&r.resting, pause, r.wake)
 }
 
@@ -131,7 +147,7 @@ func (r *Reconciler) wakeIfDue() {
 	}
 	if r.nudged && !r.signalled {
 		cached := r.view.Cached()
-		r.signalled = cached == nil || cached.Version > r.record.Version || !r.view.Owns(&cached.Cluster)
+		r.signalled = cached == nil || cached.Version > r.record.Version || !r.hasCharge(&cached.Cluster)
 	}
 	r.nudged = false
 	if r.signalled {
@@ -192,7 +208,7 @@ func (r *Reconciler) survey(c *fleet.Cluster) detect.Survey {
 
 // urgent reports whether the cluster can't take writes without the operator.
 func (r *Reconciler) urgent(c *fleet.Cluster) bool {
-	return r.shut || c.Phase != fleet.Open || r.survey(c).Urgent()
+	return !r.paused && (r.shut || c.Phase != fleet.Open || r.survey(c).Urgent())
 }
 
 func (r *Reconciler) thorough() bool {
@@ -202,7 +218,7 @@ func (r *Reconciler) thorough() bool {
 
 func (r *Reconciler) awaitTurn(urgent bool, then func()) {
 	c := &r.record.Cluster
-	holding := r.survey(c).Holding && r.now.Sub(r.since) < LongestHold // one that can't be added must not stay ahead
+	holding := !r.paused && r.survey(c).Holding && r.now.Sub(r.since) < LongestHold // one that can't be added must not stay ahead
 	need := NeedOf(c, urgent || holding, !r.looked || r.survey(c).Hurried() || holding, r.since, r.now)
 	turn := call(r, &r.passing, 0, func(None, error) {
 		r.routine = false

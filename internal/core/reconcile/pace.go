@@ -22,7 +22,7 @@ const (
 func (r *Reconciler) pace(d *decision, urgent bool) time.Duration {
 	pause, c := RoutineEvery, &d.seen.Cluster
 	switch {
-	case d.Verdict == plan.Blocked:
+	case d.Verdict == plan.Blocked, r.paused:
 		return pause
 	case aligns(d.seen):
 		return CatchUpEvery

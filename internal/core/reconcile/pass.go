@@ -62,7 +62,7 @@ func (r *Reconciler) lookAndDecide(thorough bool) {
 // stands reports whether a look that has ended may still be acted on.
 func (l *look) stands() bool {
 	r := l.r
-	return l.current.Version == r.record.Version && r.now.Sub(l.askedAt) <= maxLook+r.view.Patience() && (!r.reconciles || r.view.Owns(&l.current.Cluster))
+	return l.current.Version == r.record.Version && r.now.Sub(l.askedAt) <= maxLook+r.view.Patience() && (!r.reconciles || r.hasCharge(&l.current.Cluster))
 }
 
 // decision is the planner's, with what it was made from.

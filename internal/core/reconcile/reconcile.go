@@ -40,7 +40,7 @@ type Reconciler struct {
 	acted *Record
 }
 
-// New returns a reconciler that does nothing until it is given Start, Once or Inspect.
+// New returns a reconciler that does nothing until it is given Start, Note or Inspect.
 func New(view View, planner Planner) *Reconciler {
 	return &Reconciler{view: view, planner: planner, knowledge: newKnowledge(), permitted: permitted{}}
 }
@@ -56,8 +56,8 @@ func (r *Reconciler) Step(now time.Time, event Event) []Effect {
 	switch e := event.(type) {
 	case Start:
 		r.start()
-	case Once:
-		r.once(e.Record)
+	case Note:
+		r.note(e)
 	case Inspect:
 		r.inspect(e.Record)
 	case Tick:
@@ -86,10 +86,14 @@ type Event interface{ event() }
 
 // The first event is one of these.
 type (
-	// Start has it take passes until nothing is left to do, or the cluster is no longer this operator's.
+	// Start has it take passes until nothing is left to do, the cluster is no longer this operator's, or a
+	// pause of it begins or ends.
 	Start struct{}
-	// Once has it take one pass, whosever the cluster is, and see its steps out.
-	Once struct{ Record *Record }
+	// Note has it decide on a finding with no look, whosever the cluster is, and see the decision's steps out.
+	Note struct {
+		Record  *Record
+		Finding plan.Finding
+	}
 	// Inspect has it take one look and change nothing. The look comes back as Observed.
 	Inspect struct{ Record *Record }
 )
@@ -108,7 +112,7 @@ type (
 )
 
 func (Start) event()    {}
-func (Once) event()     {}
+func (Note) event()     {}
 func (Inspect) event()  {}
 func (Tick) event()     {}
 func (News) event()     {}

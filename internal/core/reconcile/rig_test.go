@@ -107,6 +107,7 @@ func (g *rig) lose(state detect.State, machines ...fleet.MachineID) {
 }
 
 func (g *rig) Cached() *Record                         { return g.record }
+func (g *rig) Paused(c *fleet.Cluster) bool            { return c.Pause != nil }
 func (g *rig) Owns(*fleet.Cluster) bool                { return true }
 func (g *rig) Lives(fleet.ClusterUID) bool             { return true }
 func (g *rig) Load() Load                              { return g.load }

@@ -19,6 +19,8 @@ type View interface {
 	Cached() *Record
 	// Owns reports whether the cluster is this operator's to reconcile now.
 	Owns(*fleet.Cluster) bool
+	// Paused reports whether a person has paused the cluster, or the whole fleet.
+	Paused(*fleet.Cluster) bool
 	// Lives reports whether any cluster of that UID is on record, with no order to delete it.
 	Lives(fleet.ClusterUID) bool
 	// Load is how busy the operator is with all of its clusters.

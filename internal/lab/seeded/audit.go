@@ -21,6 +21,9 @@ func (w *world) recorded(before, after fleet.Cluster) {
 	if before.Phase == fleet.Closing && after.Generation == before.Generation && after.Phase != fleet.Closing {
 		w.breach("a closed generation stays closed", "generation %d is %s again", after.Generation, after.Phase)
 	}
+	if before.BehindStore() && after.Hold == nil && after.Override != nil {
+		w.breach("a person's choice of a history stands", "the hold that it was given for has ended")
+	}
 	w.mirrorsRecorded(before, after)
 	for _, m := range after.Mirrors {
 		t.discarded[m.ID] = t.discarded[m.ID] || m.State == fleet.Discarded

@@ -6,6 +6,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
+	"requorum/internal/core/plan"
 	"requorum/internal/node/agent"
 	"requorum/internal/node/volume"
 	"requorum/internal/node/walfile"
@@ -37,10 +38,8 @@ func (w *world) listFound(m *machine, ref mirror.Ref) {
 	if w.ledger.record.Mirror(ref.ID) != nil {
 		return
 	}
-	next := w.ledger.record.Clone()
-	if listed := next.ListFound(m.testifyMirror(ref.ID, false)); listed {
+	if listed := w.decideOn(plan.UnlistedMirror(m.testifyMirror(ref.ID, false))); listed {
 		w.count("mirror found")
-		w.edit(func(c *fleet.Cluster) { c.Mirrors = next.Mirrors })
 	}
 }
 

@@ -92,7 +92,11 @@ func (w *world) accept(look message.Assessment, req message.OverrideRequest) err
 	if next.Override == nil {
 		req.RevokeLeases = w.revokeOrder()
 	}
-	changed, err := plan.Accept(&next, look, req, "a person", time.Unix(1e9, 0).Add(w.now))
+	accept := plan.Accept
+	if next.Pause != nil {
+		accept = plan.AcceptInPause
+	}
+	changed, err := accept(&next, look, req, "a person", time.Unix(1e9, 0).Add(w.now))
 	if changed {
 		if !next.Override.Same(w.ledger.record.Override) {
 			w.count("override given")

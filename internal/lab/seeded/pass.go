@@ -112,7 +112,10 @@ func (k *worker) decided(e reconcile.Decided) {
 	}
 	k.pass = p
 	w.noteShown(p)
-	w.keptUnheld(p, *e.Decision)
+	w.leftAlone(p)
+	if !p.Paused {
+		w.keptUnheld(p, *e.Decision)
+	}
 	if e.Decision.Record != nil {
 		w.reached("decided", nil, k.o)
 	}

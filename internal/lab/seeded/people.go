@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
 )
 
 const (
@@ -56,7 +57,7 @@ func (w *world) takeBackup() {
 			w.announcement = nil // the store has one copy of the record
 			w.backup = &backup{fleet.Backup{Key: fmt.Sprint(e.number), Applied: e.Position, Revision: e.revision}, p.id.Generation(), new(w.ledger.copy())}
 			if g := w.ledger.record.Baseless; g != 0 && g <= p.id.Generation() && w.ledger.down == 0 {
-				w.edit(func(c *fleet.Cluster) { c.Baseless = 0 })
+				w.decideOn(plan.BaseStored{UID: w.ledger.record.UID, Baseless: g})
 			}
 		})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
 )
 
 // hearsayBlows are aimed at what a ledger believes from the backup store, and from a list of machines that it has lost (rule 16).
@@ -141,11 +142,11 @@ func storeRunsAhead(w *world, _ *process) {
 		return
 	}
 	stored := w.ledger.record.Generation + 2
-	w.edit(func(c *fleet.Cluster) { c.BlockBehindStore(fleet.Position{Term: stored.FirstTerm(), Index: 1}) })
+	if !w.decideOn(plan.LacksStoresEnd{UID: uid, Generation: stored - 2, End: fleet.Position{Term: stored.FirstTerm(), Index: 1}}) {
+		return
+	}
 	ahead := true
-	w.lasting("the store's entry", func() {
-		w.edit(func(c *fleet.Cluster) { ahead = !c.LiftIfStoreEnds(fleet.Position{}) })
-	})
+	w.lasting("the store's entry", func() { ahead = !w.decideOn(plan.HasStoresEnd{}) })
 	w.every(nil, time.Second, func() {
 		if g := w.ledger.record.Generation; ahead && g > stored-2 && g <= stored {
 			w.breach("a cluster behind its store goes on only past it", "generation %d began, and the store has %d", g, stored)
@@ -160,7 +161,7 @@ func loseBehindStore(w *world, leader *process) {
 	w.lasting("the store's entry", func() { w.hearsay.end = fleet.Position{} })
 	w.every(nil, time.Second, func() {
 		if w.hearsay.end.Index == 0 && w.ledger.down == 0 && w.ledger.record.BehindStore() {
-			w.edit(func(c *fleet.Cluster) { c.LiftIfStoreEnds(fleet.Position{}) })
+			w.decideOn(plan.HasStoresEnd{})
 		}
 	})
 	loseLedger(w, aim{})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
 )
 
 // A claim of the store shuts a cluster that it can't compare, at any point of a recovery.
@@ -16,10 +17,10 @@ func TestAClusterThatAClaimShutsInMidRecoveryOpensOnlyOnceItIsFreed(t *testing.T
 			w.after(nil, w.between(0, 100*ms), func() {
 				opened := w.ledger.record.Opened
 				w.expect(w.ledger.record.MayBlockBehindStore(), "it can't be shut")
-				w.edit(func(c *fleet.Cluster) { c.BlockBehindStore(fleet.Position{Term: opened.FirstTerm(), Index: 1}) })
+				w.decideOn(plan.MayLackClaimedEnd{UID: uid, End: fleet.Position{Term: opened.FirstTerm(), Index: 1}})
 				w.after(nil, 30*time.Second, func() {
 					w.expect(w.ledger.record.BehindStore() && w.ledger.record.Opened == opened, "it went on")
-					w.edit(func(c *fleet.Cluster) { c.LiftBehindStore() })
+					w.decideOn(plan.HasStoresEnd{})
 					w.within(calmLimit, "it is whole", w.settled, w.done)
 				})
 			})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/plan"
 )
 
 // tenantLeases is the truth about the TTLs of the tenant's leases. The wait itself is a lease in the database, which is
@@ -93,7 +94,8 @@ func (w *world) raiseLeaseBound(of fleet.Identity, ttl time.Duration) bool {
 		return false
 	}
 	w.tenantLeases.storedBound = max(w.tenantLeases.storedBound, next.LeaseBound.Longest)
-	return w.swap(w.ledger.version, next, "an operator")
+	w.decideOn(plan.LongerLease{By: of, TTL: ttl})
+	return true
 }
 
 // revokeOrder is the person's --revoke-leases, which they give only where the plan asks for it.

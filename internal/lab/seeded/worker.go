@@ -35,6 +35,7 @@ type worker struct {
 	open     map[reconcile.CallID]bool
 	silences []reconcile.AwaitSilence
 	said     string
+	finished bool
 	onlooker
 }
 
@@ -43,12 +44,16 @@ func (o *operator) startWorker() {
 	if c := o.Cached(); c.Phase != fleet.Open && c.Opened != 0 {
 		o.w.count("recovery taken over")
 	}
-	o.worker = &worker{Reconciler: reconcile.New(o, plan.Next), w: o.w, o: o, open: map[reconcile.CallID]bool{}, onlooker: newOnlooker()}
+	o.worker = o.newWorker()
 	o.worker.step(reconcile.Start{})
 }
 
+func (o *operator) newWorker() *worker {
+	return &worker{Reconciler: reconcile.New(o, plan.Next), w: o.w, o: o, open: map[reconcile.CallID]bool{}, onlooker: newOnlooker()}
+}
+
 func (k *worker) step(event reconcile.Event) {
-	if k.o.worker != k {
+	if k.finished {
 		return
 	}
 	for _, effect := range k.Step(k.o.time(), event) {
@@ -213,7 +218,7 @@ func (k *worker) note(effect reconcile.Effect) bool {
 		}
 		k.decided(e)
 	case reconcile.Passed:
-		if e.Acted {
+		if e.Acted && k.pass.Finding == nil {
 			k.showPerson()
 		}
 	case reconcile.StepEnded:
@@ -223,7 +228,9 @@ func (k *worker) note(effect reconcile.Effect) bool {
 	case reconcile.Recorded:
 		k.pass.Cluster = e.After.Cluster
 	case reconcile.Finished:
-		o.worker = nil
+		if k.finished = true; o.worker == k {
+			o.worker = nil
+		}
 	default:
 		return false
 	}

@@ -29,6 +29,7 @@ type cluster struct {
 	spec   fleet.Spec
 	group  Group
 	rate   float64
+	crowd  int
 	tenant *traffic.Tenant
 
 	// down has the members that faults have hit since it was last whole.

@@ -136,6 +136,27 @@ faults:
 	require.True(t, find(t, r, "disks-1").Hit)
 }
 
+func TestACrowdComesBackFromARecoveryAndFromItsMembersDeath(t *testing.T) {
+	t.Parallel()
+	r := drilltest.Pass(t, drilltest.Scenario(t, `
+fleet:
+  rebalance: false
+  clusters:
+    - {name: lost, layout: [z0, z0, z1]}
+    - {name: kept, layout: [z0, z1, z2]}
+traffic:
+  crowds: [{clusters: 1, clients: 150}, {clients: 50}]
+groups: [{name: kept, generation: same}]
+faults:
+  - {at: 3s, do: signal, signal: KILL, group: kept, members: leader}
+  - {do: whole}
+  - {do: kill, target: z0}
+`))
+	require.Equal(t, 200, r.Summary.Crowd.Clients)
+	require.Positive(t, r.Summary.Crowd.Writes)
+	require.Positive(t, find(t, r, "lost").Crowd.Behind)
+}
+
 func TestBlockedAndOverridden(t *testing.T) {
 	t.Parallel()
 	r := drilltest.Pass(t, drilltest.Scenario(t, `

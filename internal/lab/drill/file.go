@@ -61,13 +61,18 @@ func word[T ~string](into *T, choices ...T) func(value) {
 
 func (sc *Scenario) read(root value) {
 	var groups, steps []value
+	var crowds *value
 	root.Mapping(fields{
 		"name":  func(v value) { sc.Name = v.Text() },
 		"fleet": func(v value) { sc.Fleet, sc.FleetText = *v.Fleet(), v.Source() },
 		"traffic": func(v value) {
 			v.Mapping(fields{
 				"writesPerSecond": func(v value) { sc.Writes = v.Number(0, maxWrites) },
-				"spyEvery":        func(v value) { sc.SpyEvery = v.Duration(10*time.Millisecond, maxTime) },
+				"crowds": func(v value) {
+					crowds = &v
+					v.List(func(v value) { sc.Crowds = append(sc.Crowds, readCrowd(v)) })
+				},
+				"spyEvery": func(v value) { sc.SpyEvery = v.Duration(10*time.Millisecond, maxTime) },
 			})
 		},
 		"compactEvery":  func(v value) { sc.CompactEvery = v.Duration(time.Second, maxTime) },
@@ -84,6 +89,9 @@ func (sc *Scenario) read(root value) {
 	})
 	if len(sc.Fleet.Clusters) == 0 {
 		root.Fail("a scenario needs a fleet with clusters")
+	}
+	if err := sc.checkCrowds(); err != nil {
+		crowds.Fail("%v", err)
 	}
 	for i, v := range groups {
 		if err := sc.checkGroup(sc.Groups[i]); err != nil {

@@ -86,6 +86,7 @@ func (d *Drill) judge(ctx context.Context, length time.Duration) *report.Report 
 	_ = each(ctx, d.clusters, fanOut, func(ctx context.Context, c *cluster) error { // failures are problems
 		h := d.history(ctx, c)
 		result := d.result(c, h)
+		d.judgeCrowd(ctx, c, &result)
 		result.Paths = d.paths(ctx, c)
 		d.mu.Lock()
 		defer d.mu.Unlock()

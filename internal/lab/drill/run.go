@@ -208,9 +208,10 @@ func each(ctx context.Context, clusters []*cluster, limit int, do func(context.C
 func (d *Drill) prepare(ctx context.Context) error {
 	sc, began := &d.scenario, time.Now()
 	rates, data := traffic.Rates(sc.Writes, len(sc.Fleet.Clusters), d.options.Seed), int64(0)
+	busiest := traffic.Busiest(len(rates), d.options.Seed)
 	for i, spec := range sc.Fleet.Clusters {
 		if i%d.options.Shards == d.options.Shard {
-			c := &cluster{spec: spec, group: sc.groupOf(spec.Name), rate: rates[i], down: map[fleet.VolumeID]bool{}}
+			c := &cluster{spec: spec, group: sc.groupOf(spec.Name), rate: rates[i], crowd: sc.crowdAt(slices.Index(busiest, i)), down: map[fleet.VolumeID]bool{}}
 			d.clusters, d.byName[spec.Name], data = append(d.clusters, c), c, data+c.group.Data
 		}
 	}
@@ -221,7 +222,7 @@ func (d *Drill) prepare(ctx context.Context) error {
 	members := membersByCluster(d.original)
 	err := each(ctx, d.clusters, fanOut, func(ctx context.Context, c *cluster) (err error) {
 		config := traffic.Config{
-			Cluster: c.spec.Name, Seed: d.options.Seed, Writes: c.rate, PreloadBytes: c.group.Data,
+			Cluster: c.spec.Name, Seed: d.options.Seed, Writes: c.rate, Crowd: c.crowd, PreloadBytes: c.group.Data,
 			ProbeEvery: traffic.ProbeEvery(len(sc.Fleet.Clusters)), SpyEvery: sc.SpyEvery, Stock: d.options.StockClient,
 		}
 		if config.Endpoints, config.TLS, err = d.subject.Connect(ctx, c.spec.Name); err != nil {
@@ -246,6 +247,9 @@ func (d *Drill) prepare(ctx context.Context) error {
 	if d.options.LoadOnly { // repairs may be paused meanwhile, so the fleet need not be well
 		d.logf("loaded in %s", report.Seconds(time.Since(began)))
 		return nil
+	}
+	if err := each(ctx, d.clusters, fanOut, func(ctx context.Context, c *cluster) error { return c.tenant.GatherCrowd(ctx) }); err != nil {
+		return err
 	}
 	if err := cmp.Or(d.limitMemory(), d.subject.Arm(ctx)); err != nil {
 		return err

@@ -38,6 +38,8 @@ type Scenario struct {
 	// CompactEvery, unless zero, is how often each cluster is compacted during the run.
 	CompactEvery time.Duration
 	Memory       Memory
+	// Crowds are further clients, each with a connection of its own.
+	Crowds []Crowd
 	// Groups say more about some clusters. The others hold no data and must serve.
 	Groups []Group
 	// Faults run one after another.
@@ -317,6 +319,9 @@ func (sc *Scenario) checkStep(s Step) error {
 func (sc *Scenario) Check() error {
 	if len(sc.Fleet.Clusters) == 0 {
 		return fleet.Refuse(fleet.Invalid, "%s: the fleet has no clusters", sc.Name)
+	}
+	if err := sc.checkCrowds(); err != nil {
+		return fleet.Refuse(fleet.Invalid, "%s: %v", sc.Name, err)
 	}
 	for _, g := range sc.Groups {
 		if err := sc.checkGroup(g); err != nil {

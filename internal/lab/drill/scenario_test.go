@@ -33,7 +33,7 @@ func TestEveryScenarioLoadsAndPrintsItsFleet(t *testing.T) {
 func TestTheBenchmarksHaveTheirStatedSize(t *testing.T) {
 	for name, want := range map[string][3]int{
 		"storm": {120, 510, 60}, "harborline": {4000, 17000, 600}, "storm-rack": {120, 510, 53},
-		"storm-zonal": {120, 510, 60}, "storm-burnt": {120, 510, 60}, "storm-real-power": {120, 510, 120}, "storm-real": {120, 510, 60}, "two-zones": {120, 510, 60}, "storm-half-room": {149, 597, 60},
+		"storm-crowd": {120, 510, 60}, "storm-zonal": {120, 510, 60}, "storm-burnt": {120, 510, 60}, "storm-real-power": {120, 510, 120}, "storm-real": {120, 510, 60}, "two-zones": {120, 510, 60}, "storm-half-room": {149, 597, 60},
 	} {
 		sc, err := Load("../../../scenarios/" + name + ".yaml")
 		require.NoError(t, err)

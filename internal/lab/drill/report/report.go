@@ -92,6 +92,7 @@ type Cluster struct {
 	FailedWrites int        `json:"failedWrites"`
 	// Failures counts the requests at the stable address that got no answer, by cause.
 	Failures map[string]int `json:"failures,omitempty"`
+	Crowd    Crowd          `json:"crowd,omitzero"`
 	history.Verdict
 }
 
@@ -226,6 +227,7 @@ type Summary struct {
 	Discarded     int     `json:"discarded"`
 	// Failures adds up the clusters'.
 	Failures map[string]int `json:"failures,omitempty"`
+	Crowd    Crowd          `json:"crowd,omitzero"`
 	// FirstOutage is the headline without the later outages, and LaterOutages is those, in any cluster that had some.
 	FirstOutage  Spread `json:"firstOutage,omitzero"`
 	LaterOutages Spread `json:"laterOutages,omitzero"`
@@ -295,6 +297,7 @@ func (r *Report) Summarize() {
 	for _, h := range r.Latency.Windows {
 		s.WorstP99 = max(s.WorstP99, h.p99())
 	}
+	s.Crowd = crowdOf(r.Clusters)
 	r.Summary = s
 }
 

@@ -72,6 +72,7 @@ func (r *Report) Text(w io.Writer) {
 	fmt.Fprintf(table, "\ntraffic\t%d requests in %s; %d writes acknowledged, %d failed or unknown\n", s.Requests, r.Length, s.Acknowledged, s.FailedWrites)
 	fmt.Fprintf(table, "failed at the gateway\t%s\n", cmp.Or(counted(s.Failures), "none"))
 	fmt.Fprintf(table, "acknowledged writes\t%d lost, %d given up by an override\n", s.Lost, s.Discarded)
+	r.crowdText(table)
 	if s.KeptQuorum > 0 {
 		fmt.Fprintf(table, "kept quorum\t%d clusters; longest outage %s, worst 10 s write p99 %s\n", s.KeptQuorum, s.LongestOutage, millis(s.WorstP99))
 		if s.LostQuorum > 0 && s.KeptWritable.Clusters > 0 {

@@ -46,13 +46,16 @@ func Rates(total float64, clusters int, seed uint64) []float64 {
 		weight += 1 / float64(rank+1)
 	}
 	rates := make([]float64, clusters)
-	for rank, i := range Random(seed, "ranks").Perm(clusters) {
+	for rank, i := range Busiest(clusters, seed) {
 		share := 1 / float64(rank+1)
 		rates[i] = min(left*share/weight, maxClusterWrites-probes)
 		left, weight = left-rates[i], weight-share
 	}
 	return rates
 }
+
+// Busiest returns the clusters' positions in the fleet, in the order of their rates.
+func Busiest(clusters int, seed uint64) []int { return Random(seed, "ranks").Perm(clusters) }
 
 // Random returns the stream that a seed gives to one use.
 func Random(seed uint64, use string) *rand.Rand { return rand.New(stream(seed, use)) }

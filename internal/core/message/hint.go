@@ -18,6 +18,8 @@ type VolumeHint struct {
 	Running bool             `json:"running,omitempty"`
 	// Exited is set while the agent knows that no etcd runs there: the process has ended, and any that it began since has yet to boot.
 	Exited bool `json:"exited,omitempty"`
+	// Busy is set if the member is silent, or has just been, and the kernel shows that it is at work (detect.Effort).
+	Busy bool `json:"busy,omitempty"`
 	// Alarm and Frozen are as in MemberState. Stalled is set while a mirror holds the member up, or is full.
 	Alarm   bool `json:"alarm,omitempty"`
 	Frozen  bool `json:"frozen,omitempty"`

@@ -11,11 +11,11 @@ import (
 // An operator that is cut off or short of CPU can miss a member that is well, so it closes a generation at once only on
 // another's word. That is a surviving voter's alarm as a rule. This file has what stands for it when no voter is to spare.
 
-// stopped reports whether a member's process exists, and neither its agent nor this operator hears from it.
+// stopped reports whether a member's process exists, and is not at work, and neither its agent nor this operator hears from it.
 // Its agent's figure begins a beat after the last word.
 func (p *planner) stopped(m fleet.Member) bool {
 	s := p.Volumes[m.Volume]
-	return p.holds(m) && s.Agent.Running && s.word() == nil && !s.BadCertificate && s.Latency >= message.AlarmAfter/2
+	return p.holds(m) && s.Agent.Running && s.word() == nil && !s.BadCertificate && !s.Busy && s.Latency >= message.AlarmAfter/2
 }
 
 // loneVoterMissing reports whether the cluster has one voter, and nothing is heard of its process.
@@ -79,6 +79,6 @@ func (p *planner) cutApart() bool {
 	last := p.lastVoters()
 	return last != nil && !slices.ContainsFunc(last, func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume].Member
-		return s == nil || !s.Alarm || s.Quiet > proofGrace
+		return s == nil || !s.Alarm || s.Quiet > proofGrace || p.busy(m)
 	})
 }

@@ -101,6 +101,10 @@ func (p *planner) withoutQuorum() {
 		p.conclude("A voter may have just moved, so it is looked for again.")
 		return
 	}
+	waits := p.waitForRunningVoters()
+	if waits {
+		return
+	}
 	if len(resumable) >= majority {
 		p.leaveSlowBehind()
 	}
@@ -108,7 +112,7 @@ func (p *planner) withoutQuorum() {
 }
 
 // alarmed reports whether a voter says that it has heard no majority for as long as an election takes, or a lone
-// voter's keeper says that of its member. Overload can make a machine seem silent, but it can't fake that.
+// voter's keeper says that of its member. This operator's own trouble can't fake that. A member's overload can (busy.go).
 func (p *planner) alarmed() bool {
 	return slices.ContainsFunc(p.Cluster.Members, func(m fleet.Member) bool { return m.Role == fleet.Voter && p.Volumes[m.Volume].Alarm }) ||
 		p.lasted(p.missedByKeepers())
@@ -183,7 +187,7 @@ func (p *planner) resumable(m fleet.Member) bool {
 		return true
 	case p.short(m), p.givenUp(m), s.Agent == nil && s.Member == nil && p.Machines[m.Machine].Suspect && p.alarmed():
 		return false
-	case s.Where.Machine != m.Machine || s.Moving != nil && (s.Member == nil || s.Moving.Verb == scheduling.Detach):
+	case s.Where.Machine != m.Machine || s.Moving != nil && (s.Member == nil && !s.Busy || s.Moving.Verb == scheduling.Detach):
 		return false
 	case s.Agent == nil:
 		return s.Member != nil || s.Vouched || p.silenceOfAgent(m).holds == yes && !p.lasted(p.silenceOfAgent(m))

@@ -211,11 +211,11 @@ func (p *planner) boot(m fleet.Member) watch {
 	return watch{booting, yes, bootGrace + timeFor(bytes, bootBytesPerSecond)}
 }
 
-// hang holds while the member's process exists, and does not answer.
+// hang holds while the member's process exists, and neither answers nor is at work.
 func (p *planner) hang(m fleet.Member, grace time.Duration) watch {
 	s := p.Volumes[m.Volume]
 	exists := p.holds(m) && s.Agent.Running
-	return p.watchOf(unanswered, m.Volume, exists && s.Member == nil && !s.BadCertificate && !s.Vouched, grace)
+	return p.watchOf(unanswered, m.Volume, exists && s.Member == nil && !s.BadCertificate && !s.Vouched && !s.Busy, grace)
 }
 
 // rewriting holds once this pass has asked for a joiner's rewrite. That waits for no turn, and on a hung disk it never fails.
@@ -249,7 +249,7 @@ func (p *planner) barren(members []fleet.Member) watch {
 			highest = max(highest, s.Commit)
 		}
 	}
-	return watch{Condition{timer: leaderless, Generation: p.Cluster.Generation, Progress: [3]uint64{uint64(highest)}}, yes, electionGrace}
+	return watch{Condition{timer: leaderless, Generation: p.Cluster.Generation, Progress: [3]uint64{uint64(highest)}}, yes, p.unlessBusy(members, electionGrace)}
 }
 
 // crawl holds while a cluster commits too slowly to show it, though it has a quick copy.
@@ -260,7 +260,7 @@ func (p *planner) crawl(resumable []fleet.Member) watch {
 	if well := slices.DeleteFunc(slices.Clone(resumable), func(m fleet.Member) bool { return p.latency(m) >= message.SickAfter }); len(well) < fleet.Majority(len(p.voters())) {
 		grace = message.HungAfter
 	}
-	return p.watchOf(slow, "", len(p.holdingUp()) > 0, grace)
+	return p.watchOf(slow, "", len(p.holdingUp()) > 0, p.unlessBusy(resumable, grace))
 }
 
 // standsStill reports whether a member has committed entries, and has long done nothing about them, as in a deadlock.

@@ -66,7 +66,7 @@ func (p *planner) replaceBadLeader() {
 	}
 	others := p.members(func(m fleet.Member) bool { return p.serving(m) && m.ID != leader.ID })
 	depose := p.wait(watch{p.slowSinceAsked(leader), answerOf(tooSlow), deposeGrace})
-	if depose && len(others) >= fleet.Majority(len(voters)) {
+	if depose && !p.busy(leader) && len(others) >= fleet.Majority(len(voters)) {
 		p.restart(leader, admission.NoSpare)
 	}
 }

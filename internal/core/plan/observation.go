@@ -141,6 +141,8 @@ type Seen struct {
 	StillServes bool
 	// Alarm is set if that report, or the member itself, says that it hears no majority.
 	Alarm bool
+	// Busy is as in that report.
+	Busy bool
 	// Testimony is the latest that this operator took, and TestifiedAt is when.
 	Testimony   *fleet.Testimony
 	TestifiedAt time.Time

@@ -77,6 +77,7 @@ func (m *machine) hint(d *disk) message.VolumeHint {
 		return h
 	}
 	h.Tuning, h.Frozen = p.tuning, p.frozen()
+	h.Busy, h.Latency = p.busy(), p.overdue()
 	if p.awake() {
 		state := p.status()
 		h.Bytes, h.Latency, h.Lagging, h.Barred = state.Bytes, state.Latency, len(state.Laggards) > 0, state.Corrupt

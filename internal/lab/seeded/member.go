@@ -28,6 +28,7 @@ type process struct {
 	*actor
 	etcd
 	health
+	starvation
 	port
 	mirrorSet
 	polling

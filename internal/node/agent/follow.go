@@ -73,6 +73,9 @@ func (a *agent) hear(s *slot, p *process, state message.MemberState) {
 	p.late = p.overdue()
 	p.state, p.heard = state, time.Now()
 	a.retell(p)
+	if state.Booted {
+		a.expectWord(p)
+	}
 	s.service.see(p.Identity().Member, old, state, p.heard.Add(-state.Age(api.Now())))
 	if before.Gist() != a.hint(s).Gist() {
 		a.announce()

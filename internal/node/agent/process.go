@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/member"
@@ -52,6 +53,9 @@ type process struct {
 	// Guarded by agent.mu.
 	state message.MemberState
 	heard time.Time
+	// unheard fires when its next state is overdue, and effort then has what the kernel shows of it.
+	unheard *time.Timer
+	effort  detect.Effort
 	// late is how far behind its time the last state came.
 	late   time.Duration
 	pushed api.Uptime

@@ -66,6 +66,7 @@ func whole(f *fields, h *VolumeHint) {
 	numberField(f, 70, &h.LeaseBound)
 	numberField(f, 90, &h.CertificateEnds)
 	flagField(f, 91, &h.Found)
+	flagField(f, 120, &h.Busy)
 }
 
 // MarshalText packs the hints.

@@ -11,9 +11,11 @@ import (
 	"go.uber.org/zap"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 )
 
 func TestADatabaseWithNoLogIsWeighed(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, stranger := startCluster(t, "3.7", 3), startCluster(t, "3.7", 1)
 	c[0].put("old", 5)

@@ -17,6 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 )
 
@@ -98,6 +99,7 @@ func promoted(t *testing.T, version string, flags ...string) cluster {
 }
 
 func TestPromotedLearnersAreVoters(t *testing.T) {
+	slow.Test(t)
 	eachVersion(t, func(t *testing.T, version string) {
 		for _, snapshotCount := range []string{"100000", "4"} {
 			c := promoted(t, version, "--snapshot-count", snapshotCount)
@@ -166,6 +168,7 @@ func TestACopyFromBeforeAVoteForItIsNoWitness(t *testing.T) {
 }
 
 func TestCopiesThatDifferAreForAPersonToChoose(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := startCluster(t, "3.7", 3)
 	c[0].put("k", 10)
@@ -221,6 +224,7 @@ func TestCopiesThatDifferAreForAPersonToChoose(t *testing.T) {
 }
 
 func TestABadPageIsNeverRescued(t *testing.T) {
+	slow.Test(t)
 	eachVersion(t, func(t *testing.T, version string) {
 		c := startCluster(t, version, 3, "--snapshot-count", "50")
 		c[0].put("k"+strings.Repeat("-", 500), 60)
@@ -314,6 +318,7 @@ func (s *server) requireRefusal() {
 }
 
 func TestAPathNearADataDirectoryLeadsToIt(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := startCluster(t, "3.7", 3)
 	c[0].put("old", 5)

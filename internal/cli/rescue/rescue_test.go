@@ -15,6 +15,7 @@ import (
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/walfile"
 )
@@ -36,6 +37,7 @@ func (s *server) grow(name string) *server {
 }
 
 func TestRescuedDirectoriesRunOnTheVersionThatWroteThem(t *testing.T) {
+	slow.Test(t)
 	eachVersion(t, func(t *testing.T, version string) {
 		c := startCluster(t, version, 3, "--snapshot-count", "20")
 		c[0].put("k", 70)
@@ -97,6 +99,7 @@ func TestRescuedDirectoriesRunOnTheVersionThatWroteThem(t *testing.T) {
 }
 
 func TestAMinorityIsRescuedOnlyWithARecordedReason(t *testing.T) {
+	slow.Test(t)
 	eachVersion(t, func(t *testing.T, version string) {
 		c := startCluster(t, version, 3, "--backend-batch-interval", "1h")
 		c[0].put("k", 10)
@@ -132,6 +135,7 @@ func TestAMinorityIsRescuedOnlyWithARecordedReason(t *testing.T) {
 }
 
 func TestWhatCountsTowardAMajority(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, other := startCluster(t, "3.7", 3), startCluster(t, "3.7", 1)
 	c[0].put("needle", 8)

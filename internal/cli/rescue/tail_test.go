@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"requorum/internal/lab/slow"
 )
 
 const writers = 16
@@ -83,6 +85,7 @@ func (l *load) compare(t testing.TB, c cluster) (report Report, rescued, forced 
 }
 
 func TestNoWriteIsLostWhenAllAreKilledUnderLoad(t *testing.T) {
+	slow.Test(t)
 	eachVersion(t, func(t *testing.T, version string) {
 		c := startCluster(t, version, 3, "--snapshot-count", "100")
 		l := startLoad(c[0])
@@ -96,6 +99,7 @@ func TestNoWriteIsLostWhenAllAreKilledUnderLoad(t *testing.T) {
 // that sync is below it. The follower learns of the commit later, keeps that in memory until its
 // next entry, and here does not flush its database either. So the last writes are always above it.
 func TestWritesAboveEveryCommitIndexSurviveARescueAndNotAForce(t *testing.T) {
+	slow.Test(t)
 	eachVersion(t, func(t *testing.T, version string) {
 		c := startCluster(t, version, 3, "--backend-batch-interval", "1h", "--heartbeat-interval", "100", "--election-timeout", "3000")
 		l := startLoad(c[0])

@@ -9,6 +9,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
 	"requorum/internal/lab/bubble"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/api"
 )
 
@@ -38,6 +39,7 @@ func (s *site) powerOn(zones ...int) {
 }
 
 func TestASmallSiteGoesOnAfterItsZonesLosePowerInTurn(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, back := range map[string][]int{"the last returns": {0}, "the last and the first return": {0, 2}, "the last stays off": {1, 2}} {
 		t.Run(name, bubble.Subtest(func(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/bubble"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -120,6 +121,7 @@ func (b *bed) keepWriting(i int) (stop func() []string) {
 }
 
 func TestAReplicaWithABadDiskRejoinsUnderANewID(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, spoil := range map[string]func(b *bed, restore func()){
 		"empty":            func(b *bed, _ func()) { b.wipe(2) },

@@ -14,6 +14,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/bubble"
+	"requorum/internal/lab/slow"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -137,6 +138,7 @@ func stoppedAhead(t *testing.T) *bed {
 }
 
 func TestARescueThatIsKilledAtAnyStepCanBeRunAgain(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, earlier := range map[string]func(t *testing.T, dirs []string){
 		"the first try":            func(*testing.T, []string) {},

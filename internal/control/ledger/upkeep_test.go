@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/bubble"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -123,6 +124,7 @@ func smallLedger(t *testing.T) *bed {
 }
 
 func TestALedgerThatReplacedValuesHaveFilledMakesRoom(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testALedgerThatReplacedValuesHaveFilledMakesRoom)
 }
 

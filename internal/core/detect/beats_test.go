@@ -13,6 +13,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 )
 
 // beating is a fleet that beats to three judges, of which the first is in z0. It moves a millisecond at a time.
@@ -231,6 +232,7 @@ func TestConnectionsThatComeBackOneByOneAfterABreakBringNoVerdict(t *testing.T) 
 
 // Each agent runs for some 50 ms at a time, and then waits its turn, for up to half a second. At worst the operators are spared.
 func TestAStarvedHostBringsNoVerdict(t *testing.T) {
+	slow.Test(t)
 	for _, meanWait := range []float64{10, 30, 60, 120} {
 		for _, zone := range []struct{ racks, machines int }{{1, 2}, {1, 3}, {2, 1}, {3, 1}, {zoneBeaters, 1}} {
 			t.Run(fmt.Sprintf("waits of %v ms in %+v", meanWait, zone), func(t *testing.T) {

@@ -41,7 +41,7 @@ func TestALooseNetworkStopsNoCure(t *testing.T) {
 				return
 			}
 			t.Parallel()
-			for s := *first; s < *first+*healSeeds/5; s++ {
+			for s := *first; s < *first+max(*healSeeds/5, 1); s++ {
 				assertHealed(t, s, treat(s, nil, loosely))
 			}
 		})

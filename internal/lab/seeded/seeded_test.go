@@ -26,11 +26,11 @@ var (
 	limit = flag.Int("breaches", 20, "stop after this many breaches")
 )
 
-// TestMain runs few seeds with -short, so that two cores take about half a minute.
+// TestMain runs few seeds with -short, which then cost about half a minute of one core.
 func TestMain(m *testing.M) {
 	flag.Parse()
 	if testing.Short() {
-		*seeds, *healSeeds = min(*seeds, 500), min(*healSeeds, 5)
+		*seeds, *healSeeds = min(*seeds, 200), min(*healSeeds, 2)
 	}
 	// Most runs make garbage fast and keep almost none, so the default would collect all the time. The limit is for the long ones.
 	debug.SetGCPercent(2000)
@@ -195,7 +195,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedReplaysItsRun(t *testing.T) {
-	for s := range uint64(100) {
+	for s := range *healSeeds {
 		var once, again bytes.Buffer
 		traced := Run(s, &once)
 		Run(s, &again)

@@ -11,6 +11,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/sim"
 	"requorum/internal/lab/sim/layout"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/fleetfile"
@@ -25,6 +26,7 @@ func copyOf(t *testing.T, dir string) string {
 }
 
 func TestACopyOfAFleetDoesNotDriveTheOriginal(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	original := upBare(t, t.TempDir(), fleetfile.Instant)
 	require.NoError(t, original.Down(t.Context()))
@@ -78,6 +80,7 @@ func TestDownEndsAFleetThatWasRenamedWhileItRan(t *testing.T) {
 }
 
 func TestAPlainUpDoesNotApplyTheFirstFileAgain(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	dir := t.TempDir()
 	t.Cleanup(func() { _ = sim.Down(context.Background(), dir) })

@@ -21,6 +21,7 @@ import (
 	"requorum/internal/lab/sim"
 	"requorum/internal/lab/sim/layout"
 	"requorum/internal/lab/sim/proc"
+	"requorum/internal/lab/slow"
 	"requorum/internal/lab/world"
 	"requorum/internal/wire/fleetfile"
 )
@@ -28,6 +29,7 @@ import (
 // The simulation must never be what loses a write. Each volume counts its own moves in a file,
 // while the scheduler and the disk hosts are killed under it.
 func TestVolumesKeepTheirDataWhileTheSimulationsOwnPartsCrash(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const volumes, crashes = 12, 12
 	dirs := spread(t, sim.Options{File: small(), Bare: true})

@@ -26,6 +26,7 @@ import (
 	"requorum/internal/lab/sim"
 	"requorum/internal/lab/sim/layout"
 	"requorum/internal/lab/sim/proc"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/fleetfile"
 )
@@ -75,6 +76,7 @@ func becomesHealthy(t *testing.T, dir string, generation fleet.Generation) {
 }
 
 func TestDownEndsEverythingOfOneFleetAndUpBringsItBack(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "a fleet")
 	neighbour := upBare(t, dir+"2", fleetfile.Instant)
@@ -105,6 +107,7 @@ func TestDownEndsEverythingOfOneFleetAndUpBringsItBack(t *testing.T) {
 }
 
 func TestUpLeavesABlockedFleetRunningAndSaysSo(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	dir := t.TempDir()
 	unmirrored := small()
@@ -122,6 +125,7 @@ func TestUpLeavesABlockedFleetRunningAndSaysSo(t *testing.T) {
 }
 
 func TestAnyPartThatIsKilledByHandComesBack(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	dir := t.TempDir()
 	f := up(t, dir, sim.Options{File: small()})
@@ -137,6 +141,7 @@ func TestAnyPartThatIsKilledByHandComesBack(t *testing.T) {
 }
 
 func TestAFailedUpLeavesNoProcess(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	dir := t.TempDir()
 	t.Cleanup(func() { _ = sim.Down(context.Background(), dir) })
@@ -213,6 +218,7 @@ func powerOff(t *testing.T, dir string) {
 }
 
 func TestAFleetOnManyHostsOutlivesAZoneAndAPowerLoss(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	dirs := spread(t, sim.Options{File: small()})
 	f, client := up(t, dirs[0], sim.Options{}), etcdClient(t, dirs[0])
@@ -240,6 +246,7 @@ func TestAFleetOnManyHostsOutlivesAZoneAndAPowerLoss(t *testing.T) {
 }
 
 func TestAVolumeCrossesHostsAtTheCopyRateUnlessItsHostIsLost(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	file := small()
 	file.World.Preset = fleetfile.Reference

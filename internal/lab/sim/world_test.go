@@ -24,6 +24,7 @@ import (
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/sim"
 	"requorum/internal/lab/sim/layout"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/fleetfile"
@@ -57,6 +58,7 @@ func TestAForcedDetachCutsWritesAndStopsNoProcess(t *testing.T) {
 }
 
 func TestEveryWriteAcknowledgedDuringAForcedDetachIsInTheCopy(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	b := upBare(t, t.TempDir(), fleetfile.Instant)
 	machines := []fleet.MachineID{"z0r0m0", "z1r0m0"}
@@ -155,6 +157,7 @@ func TestAddressesPassToOtherTenantsButNeverFromALiveMember(t *testing.T) {
 }
 
 func TestTheGatewayLearnsOfHealthOnlyByProbing(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	b := upBare(t, t.TempDir(), fleetfile.Instant)
 	endpoint := must(b.Scheduler().Endpoint(t.Context(), "a"))
@@ -286,11 +289,13 @@ func TestCopiesFromOneMachineShareItsRateAndAreCounted(t *testing.T) {
 }
 
 func TestCopiesThatRunAheadOfTheHostAreHeldBack(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	require.Greater(t, copyTwice(t, "rush", 2*snapshotBytes), 2700*time.Millisecond, "4 s at 125 MB/s, less a head start of a quarter")
 }
 
 func TestDelayedReportsArriveLateEvenIfTheAgentGivesUp(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	b := upBare(t, t.TempDir(), fleetfile.Instant)
 	credentials := func(name string) *pki.Credentials { return must(pki.Load(layout.Dir(b.Dir).Credentials(name))) }

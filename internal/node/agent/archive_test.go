@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 )
@@ -39,6 +40,7 @@ func TestAStoreThatWasEmptiedIsFilledAgain(t *testing.T) {
 }
 
 func TestTheLossOfOneLaterSegmentIsReported(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	c, store := archiving(t, w)
 	c.ArchiveEvery = 50 * time.Millisecond
@@ -61,6 +63,7 @@ func TestTheLossOfOneLaterSegmentIsReported(t *testing.T) {
 }
 
 func TestWhatRetentionRemovedIsNotArchivedAgain(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	c, store := archiving(t, w)
 	cluster := backup.Cluster{Name: "shop", UID: c.id.UID}

@@ -10,10 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/backup"
 )
 
 func TestUploadsGoOnWhileTheStoreCannotBeRead(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	// Each returns the file that is in the way.
 	for name, spoil := range map[string]func(t *testing.T, snapshots, segments string) string{

@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 )
@@ -33,6 +34,7 @@ func (c *tenant) memberDirs() []string {
 }
 
 func TestAnOverridesSourceIsPutBackAsItWasWhereverTheAgentDies(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, step := range []string{"", "put back: intended", "put back: swapped"} {
 		t.Run(step, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
@@ -129,6 +130,7 @@ func TestASealedVolumesSnapshotHasTheTimeThatItsHistoryEnded(t *testing.T) {
 }
 
 func TestALargeDatabaseIsBackedUpWithNoCopyOnItsMachine(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	c := w.newMachine().create("shop")
 	w.eventually("it is serving", func() bool { return w.operators[0].hint(c.id.Volume).Serving })

@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -58,6 +59,7 @@ func (c *tenant) outliveChecks() {
 }
 
 func TestAFrozenMemberIsCarriedInItsOwnProcessAndThenRestartedAsItself(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	c, keeper := w.newMachine().create("shop"), w.newMachine()
 	pids := c.pids()
@@ -97,6 +99,7 @@ func TestAFrozenMemberIsCarriedInItsOwnProcessAndThenRestartedAsItself(t *testin
 }
 
 func TestAnAgentMayDieAtEachStepOfAFreezeAndACarry(t *testing.T) {
+	slow.Test(t)
 	for _, step := range []string{"freeze: recorded", "freeze: marked", "carry: noted", "carry: answered"} {
 		t.Run(step, func(t *testing.T) {
 			w := newWorld(t)
@@ -154,6 +157,7 @@ func TestAMemberThatCannotFreezeIsKilledAndOneThatDiesFrozenStaysDead(t *testing
 }
 
 func TestAMirrorIsWaitedForUntilItIsReleasedWhateverTheManifestForgets(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	c, keeper := w.newMachine().create("shop"), w.newMachine()
 	unmirrored, err := os.ReadFile(volume.ManifestPath(c.path()))

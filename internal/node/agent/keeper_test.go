@@ -14,6 +14,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -122,6 +123,7 @@ func TestAKeeperServesOnlyItsClustersMembersAndOutlivesItsAgent(t *testing.T) {
 }
 
 func TestAnOldCopyIsToppedUp(t *testing.T) {
+	slow.Test(t)
 	t.Run("from a sealed volume", func(t *testing.T) { topUp(t, (*tenant).seal) })
 	t.Run("from a frozen member", func(t *testing.T) { topUp(t, (*tenant).freeze) })
 }

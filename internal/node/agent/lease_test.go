@@ -13,6 +13,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -54,6 +55,7 @@ func TestLeasesAreRenewedByWhicheverOperatorIsLeft(t *testing.T) {
 }
 
 func TestEveryOperatorHearsTheNewestState(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	deaf := w.operators[2]
 	deaf.set(func() { deaf.silent = true })
@@ -79,6 +81,7 @@ func TestEveryOperatorHearsTheNewestState(t *testing.T) {
 }
 
 func TestAFloorOutlivesItsMachineAndTheOperators(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	first, second := w.newMachine(), w.newMachine()
 	w.eachOperator(func(o *operator) { o.sharers["uid-shop"] = []string{first.Listen, second.Listen} })
@@ -111,6 +114,7 @@ func TestAFloorOutlivesItsMachineAndTheOperators(t *testing.T) {
 }
 
 func TestCertificatesRenewThemselves(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	w.authority.Life = 15 * time.Second
 	m := w.newMachine()

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/walfile"
@@ -18,6 +19,7 @@ import (
 )
 
 func TestNothingIsAddedToAStoreThatHasAnotherHistory(t *testing.T) {
+	slow.Test(t)
 	for name, ahead := range map[string]fleet.Position{"under the same term and index": {}, "of a later term": {Term: 3}, "that is longer": {Index: 1 << 20}} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

@@ -8,11 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
 
 func TestAnAgentsPauseIsNoBreakInItsMembersService(t *testing.T) {
+	slow.Test(t)
 	c := newWorld(t).newMachine().create("shop")
 	serving := func() (hint api.VolumeHint) {
 		c.eventually("the agent has heard its member serve", func() bool {

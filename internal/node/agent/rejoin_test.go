@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -21,6 +22,7 @@ func (c *tenant) nextJoin(t fleet.Testimony, lineage fleet.Generation) message.R
 }
 
 func TestAMemberRejoinsInItsOwnProcessEvenIfItsAgentDies(t *testing.T) {
+	slow.Test(t)
 	for name, step := range map[string]string{"it lives": "", "it dies": "rejoin: answered"} {
 		t.Run(name, func(t *testing.T) {
 			c := newWorld(t).newMachine().create("shop")
@@ -60,6 +62,7 @@ func TestAMemberThatCannotRejoinAsItRunsIsRewritten(t *testing.T) {
 }
 
 func TestAJoinersTailGoesToItsMachinesKeeperFirst(t *testing.T) {
+	slow.Test(t)
 	for name, lineage := range map[string]fleet.Generation{"it runs on": 1, "it is stopped": 2} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

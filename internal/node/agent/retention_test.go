@@ -8,11 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 )
 
 func TestALargeDatabaseIsRetainedByTimeAlone(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	c, store := archiving(t, w)
 	w.eventually("it is serving", func() bool { return w.operators[0].hint(c.id.Volume).Serving })

@@ -11,11 +11,13 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 )
 
 func TestARewriteIsAtomicWhereverTheAgentDies(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for step, happened := range map[string]bool{"rewrite: intended": false, "rewrite: swapped": true, "rewrite: finished": true} {
 		t.Run(step, func(t *testing.T) {
@@ -45,6 +47,7 @@ func TestARewriteIsAtomicWhereverTheAgentDies(t *testing.T) {
 }
 
 func TestARewriteSurvivesAKillOrADetachAtAnyInstant(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	c, other := w.newMachine().create("shop"), w.newMachine()
 	for round := range 12 {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/agent"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
@@ -52,6 +53,7 @@ func (c *tenant) fillWith(path string) {
 }
 
 func TestAVolumeThatIsFullDropsItsOldLog(t *testing.T) {
+	slow.Test(t)
 	c, store := archiving(t, newWorld(t))
 	c.ArchiveEvery = time.Hour
 	c.restartAgent("")
@@ -83,6 +85,7 @@ func TestAVolumeThatIsFullDropsItsOldLog(t *testing.T) {
 }
 
 func TestAVolumeThatIsFullOfLogThatTheArchiveLacksDropsThatToo(t *testing.T) {
+	slow.Test(t)
 	c, _ := archiving(t, newWorld(t))
 	c.write(1)
 	require.NoError(t, os.Rename(c.BackupURL, c.BackupURL+".away"))

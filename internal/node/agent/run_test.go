@@ -14,6 +14,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/api"
 )
 
@@ -49,6 +50,7 @@ func TestAPermitIsGoodForOneStartOfAPlacedMember(t *testing.T) {
 }
 
 func TestAnAgentThatDiesDuringAStartHasSpentThePermit(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for step, running := range map[string]bool{"start: counted": false, "start: spawned": true} {
 		t.Run(step, func(t *testing.T) {
@@ -69,6 +71,7 @@ func TestAnAgentThatDiesDuringAStartHasSpentThePermit(t *testing.T) {
 }
 
 func TestAMemberOutlivesItsAgentAndIsRestartedByTheNext(t *testing.T) {
+	slow.Test(t)
 	c := newWorld(t).newMachine().create("shop")
 	pids := c.pids()
 	c.killAgent()
@@ -121,6 +124,7 @@ func TestADamagedLogIsNotRestartedUntilItIsMended(t *testing.T) {
 }
 
 func TestAMemberWhoseFilesAreTakenIsKilled(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	remove := func(c *tenant, path string) {
 		c.eventually("it is deleted", func() bool { return os.RemoveAll(path) == nil })

@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 )
 
@@ -31,6 +32,7 @@ clusters: [{name: shop, members: 3, layout: [z0r0m0, z0r0m1, z1r0m0]}]
 
 // TestSalvageGivesExactlyTheWritesThatAnOverrideLost runs a whole fleet from the command line.
 func TestSalvageGivesExactlyTheWritesThatAnOverrideLost(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	w := &world{t: t, dir: t.TempDir()}
 	file := filepath.Join(w.dir, "fleet.yaml")

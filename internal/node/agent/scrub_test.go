@@ -8,11 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
 )
 
 func TestThoroughTestimonyCoversALargeDatabase(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, spoiled := range []bool{false, true} {
 		c := newSerialWorld(t).newMachine().create("shop")

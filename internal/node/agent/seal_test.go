@@ -10,12 +10,14 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
 
 func TestSealEndsTheMemberAndKeepsEveryWrite(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, before := range map[string]func(*tenant){
 		"running":              func(*tenant) {},
@@ -46,6 +48,7 @@ func TestSealEndsTheMemberAndKeepsEveryWrite(t *testing.T) {
 }
 
 func TestAnAgentThatDiesDuringASealLosesNothing(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, step := range []string{"seal: stopped", "seal: marked"} {
 		t.Run(step, func(t *testing.T) {
@@ -65,6 +68,7 @@ func TestAnAgentThatDiesDuringASealLosesNothing(t *testing.T) {
 }
 
 func TestContentsPutBackAfterASealCannotRun(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		spoil func(*tenant)
@@ -172,6 +176,7 @@ func TestAVolumeThatAnotherProcessHoldsIsNotSealed(t *testing.T) {
 }
 
 func TestAHangingVolumeIsUncheckedAndStallsNothingElse(t *testing.T) {
+	slow.Test(t)
 	m := newWorld(t).newMachine()
 	c, other := m.create("shop"), m.create("bank")
 	manifest, pipe := volume.ManifestPath(c.path()), filepath.Join(c.dir, "pipe")

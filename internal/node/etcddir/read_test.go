@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/walfile"
 )
 
@@ -266,6 +267,7 @@ func TestAFileThatCannotBeReadIsNoFinding(t *testing.T) {
 }
 
 func TestARunningMemberIsReadAndFollowedUnderLoad(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	a, b, _ := firstGeneration(t, func(c *embed.Config) { c.SnapshotCount, c.BackendBatchInterval = 50, 10*time.Millisecond })
 	ctx, cancel := context.WithCancel(t.Context())

@@ -23,6 +23,7 @@ import (
 	"go.uber.org/zap"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/walfile"
 )
 
@@ -64,6 +65,7 @@ func changeEntry(kind raftpb.ConfChangeType, id fleet.MemberID, m *membership.Me
 }
 
 func TestSourceKeepsItsTailAndOthersJoinWarmOrEmpty(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	a, b, c := firstGeneration(t, nil)
 	a.put("k", 30, 4000)
@@ -391,6 +393,7 @@ func rewriteInChild(t *testing.T, job rewriteJob, delay time.Duration) time.Dura
 }
 
 func TestAKilledRewriteLeavesTheOldOrTheNewAndCanBeRunAgain(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	n := alone(t, "a")
 	n.put("k", 100, 8000)

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/walfile"
 )
 
@@ -46,6 +47,7 @@ func laggard(t *testing.T) (a, b, c *node) {
 }
 
 func TestASourceIsABaseAndATail(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, minRevision := range map[string]fleet.Revision{"a recovery": 0, "an override": 5000} {
 		t.Run(name, func(t *testing.T) {

@@ -21,6 +21,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/rows"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/keystore/index"
 	"requorum/internal/node/sums"
 )
@@ -215,6 +216,7 @@ func TestWorkRisesWithEachKeyOfALongEntry(t *testing.T) {
 
 // Each revision moves an amount between two keys, so the keys add up to nothing at every revision.
 func TestReadersSeeWholeRevisionsWhileAllElseGoesOn(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const keys, writes = 40, 3000
 	s, donor := ours(t), etcds(t)

@@ -18,12 +18,14 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/member/logins"
 )
 
 // The old leader wakes with the first copies still in its socket.
 func TestAnElectionFailsNoCallOfASurvivorAndAppliesNoneTwice(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	old, survivor := members[0], members[1]

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"requorum/internal/lab/slow"
 )
 
 // keepBacklog keeps about that much work waiting to be applied, on a machine of any speed, and returns once it does.
@@ -56,6 +58,7 @@ func (c *cluster) keepBacklog(client *clientv3.Client, backlog time.Duration) {
 }
 
 func TestALeaseRunsOutBehindABacklog(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	p := c.form(1)[0]

@@ -14,11 +14,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/pace"
 )
 
 // The calls are sent once auth is on, to a member that has yet to hear of that.
 func TestAMemberThatIsBehindAdmitsNoChangeThatAuthForbids(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	ctx, first, behind := c.context(), members[0].client(), members[2]
@@ -50,6 +52,7 @@ func TestAMemberThatIsBehindAdmitsNoChangeThatAuthForbids(t *testing.T) {
 }
 
 func TestAMemberThatCaughtUpBySnapshotJudgesTheQuotaByItsNewDatabase(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	ctx, first, behind, value := c.bulkContext(), members[0].client(), members[2], strings.Repeat("v", 1<<20)

@@ -15,6 +15,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/volume"
@@ -25,6 +26,7 @@ var churnKills = flag.Int("churn-kills", 12, "how many members TestTheSumsRaiseN
 // A false alarm would stop every member of a cluster, or shut it. This kills members in the middle of
 // compactions, and replaces some so that they are sent snapshots taken in the middle of them.
 func TestTheSumsRaiseNoFalseAlarm(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	members := []*process{c.restore(c.form(1)[0])}

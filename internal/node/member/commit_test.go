@@ -14,11 +14,13 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/pace"
 )
 
 // Each write logs enough to ask for a commit, and stores next to nothing.
 func TestEarlyCommitsAndProgressRequestsDoNotDeadlock(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	c.tuning.QuotaBytes = 1 << 20

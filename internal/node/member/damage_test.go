@@ -22,6 +22,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/volume"
@@ -77,6 +78,7 @@ func (p *process) requireCondemned() {
 }
 
 func TestAValueThatRotsUnderARunningMemberIsNeverUsed(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	type use func(context.Context, *process, *clientv3.Client, pb.KVClient) error
 	key := []byte("balance")

@@ -11,11 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/pace"
 )
 
 // A reply needs another voter's mark, and the only one is that of the member which defragments.
 func TestWritesAreAnsweredWhileOneVoterIsDownAndAnotherDefragments(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	client, packing := members[0].client(), members[1]

@@ -12,10 +12,12 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/pace"
 )
 
 func TestAFloorRisesWhileADefragmentationHoldsTheDatabase(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	client, follower := members[0].client(), members[2]

@@ -17,6 +17,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/turns"
 	"requorum/internal/wire/api"
@@ -32,6 +33,7 @@ func (p *process) fill(urgent bool, sources ...*process) error {
 }
 
 func TestJoinersAreFilledByFollowersBeforeTheyAreAdded(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	leader, client := members[0], members[0].client()
@@ -132,6 +134,7 @@ func TestAJoinerTakesArchivedEntriesOnlyAfterItsOwn(t *testing.T) {
 
 // A peer port closes a connection that has been silent for 5 s.
 func TestACopyThatGivesWayOutlastsThePeerPortsPatience(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, state := newCluster(t), t.TempDir()
 	source, joiner := c.create(fleet.AsSource).run(), c.create(fleet.AsEmpty)
@@ -163,6 +166,7 @@ func (p *process) onMachine() (dir string) {
 }
 
 func TestAJoinerPassesItsCopyOnEvenAfterItHasBegunToChangeIt(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	source, first, second := c.create(fleet.AsSource), c.create(fleet.AsEmpty), c.create(fleet.AsEmpty)

@@ -30,6 +30,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
@@ -185,6 +186,7 @@ func (p *process) backup() error {
 }
 
 func TestOnlyALeasedVoterAnswers(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	voters, joiner := c.form(2), c.create(fleet.AsEmpty).run()
@@ -210,6 +212,7 @@ func TestOnlyALeasedVoterAnswers(t *testing.T) {
 }
 
 func TestAMemberWithoutQuorumAnswersOnlyStatus(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	p := members[0]
@@ -232,6 +235,7 @@ func TestAMemberWithoutQuorumAnswersOnlyStatus(t *testing.T) {
 // A majority whose volumes were taken away still exchanges heartbeats, so stock etcd would answer its reads for as long as nobody
 // writes. Its first write ends it, and would hide a wrong answer to any other call. So each kind has a majority of its own.
 func TestADetachedMajorityRefusesEachKindOfCall(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	kinds := func(p *process, conn *grpc.ClientConn, lease int64) calls {
 		all := p.reads(conn, lease)
@@ -304,6 +308,7 @@ func TestADetachedMajorityRefusesEachKindOfCall(t *testing.T) {
 // The new leader's heartbeat tells the old process to commit as far as its successor has got, and
 // Raft believes it without comparing logs. The old process keeps its disk here, so that it lives to answer.
 func TestAMovedLeadersOldProcessAcknowledgesNoneOfItsTail(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	old, rest := members[0], members[1:]

@@ -21,6 +21,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/room"
 	"requorum/internal/durable"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/fatal"
 )
 
@@ -51,6 +52,7 @@ func init() {
 }
 
 func TestADatabaseThatOutgrowsItsShareOfTheDiskIsStoppedWithNoOperator(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const size = 120 << 20
 	p := newCluster(t).form(1)[0]
@@ -81,6 +83,7 @@ func TestADatabaseThatOutgrowsItsShareOfTheDiskIsStoppedWithNoOperator(t *testin
 }
 
 func TestADisksAlarmThatIsOnlyInTheLogOutlastsACrash(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const size = 120 << 20
 	p := newCluster(t).form(1)[0]

@@ -10,12 +10,14 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
 )
 
 // Each copy is a cluster of one, so that a test can give them different histories.
 func TestTheHashCoversKeysAndHistory(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const writes, compactAt = 3 * hashPage, 2 * hashPage
 	history := func(odd int, compact ...clientv3.CompactOption) (before, after message.HashReply) {

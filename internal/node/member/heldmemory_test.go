@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"requorum/internal/lab/known"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
@@ -25,6 +26,7 @@ import (
 )
 
 func TestStreamsThatNobodyReadsStayWithinTheLimitOnReplies(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	// Each stream's first reply has all the values. A member may hold both of its budgets, and one more reply.
 	const values, streams, window = 10, 16, 64 << 10
@@ -106,6 +108,7 @@ func (p *process) sendSlowCopies() {
 }
 
 func TestWritesLeaveTheMemoryOfAMemberThatSendsACopy(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	p := holding(t, 20) // more than the buffers on a copy's way take
 	p.sendSlowCopies()

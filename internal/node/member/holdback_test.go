@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/volume"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
@@ -100,6 +101,7 @@ func restartedAfterABurst(t *testing.T) *process {
 }
 
 func TestAVolumeThatIsShortOfRoomDropsItsOldLogAtOnce(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	p := restartedAfterABurst(t)
 	p.state()
@@ -195,6 +197,7 @@ func TestTheLogIsHeldBackWithinBounds(t *testing.T) {
 }
 
 func TestAFollowerLetsGoOfTheLogThatItsLeadersAgentHasArchived(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	follower := members[1]

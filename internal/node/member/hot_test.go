@@ -21,6 +21,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/keptlog"
 	"requorum/internal/node/livegate"
@@ -29,6 +30,7 @@ import (
 )
 
 func TestASurvivorBecomesTheNextGenerationWithEveryWrite(t *testing.T) {
+	slow.Test(t)
 	// The first member leads. The mirrored one is always lost.
 	for name, c := range map[string]struct {
 		mirrored, survivor int
@@ -115,6 +117,7 @@ func TestASurvivorsClientsNoticeOnlyADelay(t *testing.T) {
 }
 
 func TestACarriedMemberAnswersNobodyUntilItsGenerationOpens(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	k, p := c.newKeeper(), members[2]
@@ -368,6 +371,7 @@ func (swallower) Step(context.Context, *raftpb.Message) error { return nil }
 func (swallower) SaveSnap(*raftpb.Snapshot) error             { return nil }
 
 func TestAMirrorFollowsASnapshot(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	k, leader, joiner := c.newKeeper(), c.form(1)[0], c.create(fleet.AsEmpty).run()

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/member/logins"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
@@ -22,6 +23,7 @@ import (
 )
 
 func TestARollRevivesNoToken(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const idle = 15 * time.Second
 	c := newCluster(t)

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/metadata"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/pace"
 )
 
@@ -70,11 +71,13 @@ func (h readHolder) Start(ctx context.Context, name string, options ...trace.Spa
 }
 
 func TestAMemberThatInstallsASnapshotShowsNoKeyByItsOldRoles(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	readDuringAnInstall(t)
 }
 
 func TestAMemberOutlivesAReadThatIsJudgedAfterAnInstallHasClosedItsDatabase(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	readDuringAnInstall(t, afterClose+"=1").state()
 }

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -44,6 +45,7 @@ func (p *process) metric(viewer *http.Client, name string) (sum float64) {
 }
 
 func TestAFollowerCatchesUpOnEntriesThatHaveLeftTheLeadersMemory(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	leader, away := members[0], members[2]

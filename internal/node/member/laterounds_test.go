@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 )
 
 // farWriter delivers each write after a delay that no other adds to, as a long link does.
@@ -37,6 +38,7 @@ func (w *farWriter) Write(p []byte) (int, error) {
 
 // Every round takes 1.8 s, so another leader could have been counting for that long. It would add only a second.
 func TestALeaderWhoseRoundsAreLateNamesNoTimeThatASuccessorMightNotHonour(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const ttl, oneWay = 600, 900 * time.Millisecond
 	for name, call := range map[string]func(*cluster, pb.LeaseClient, clientv3.LeaseID) (int64, error){

@@ -18,6 +18,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -160,6 +161,7 @@ func TestALoginOutlivesARejoin(t *testing.T) {
 }
 
 func TestAStalledMajorityRejoinsInItsOwnProcesses(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	k, stop := c.newKeeper(), c.load(members...)

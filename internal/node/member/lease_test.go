@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 )
@@ -22,6 +23,7 @@ func leased(s message.MemberState) bool   { return s.Leased }
 func unleased(s message.MemberState) bool { return s.Booted && !s.Leased }
 
 func TestAWholeClusterRenewsItsOwnLease(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	members := c.form(3)
@@ -45,6 +47,7 @@ func TestAWholeClusterRenewsItsOwnLease(t *testing.T) {
 }
 
 func TestOneVoterCanEndTheLease(t *testing.T) {
+	slow.Test(t)
 	for name, fence := range map[string]func(*process){
 		"stopped": (*process).kill,
 		"sealed":  func(p *process) { p.writeManifest(volume.Manifest{Identity: p.Identity, SealedThrough: 1}) },
@@ -85,6 +88,7 @@ func TestALeaseNamesItsMemberAndEndsInTime(t *testing.T) {
 }
 
 func TestNoTenantLeaseRunsOutBehindAShutGate(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	const seconds = 6
@@ -105,6 +109,7 @@ func TestNoTenantLeaseRunsOutBehindAShutGate(t *testing.T) {
 // A leader lasts for 1 to 2 s without a quorum, and a recovery commits all that it logs meanwhile.
 // The leases are due all through that time, and every one that was due after the quorum went must be kept.
 func TestALeaderWithoutQuorumLogsNoRevocation(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	const seconds = 10
@@ -135,6 +140,7 @@ func TestALeaderWithoutQuorumLogsNoRevocation(t *testing.T) {
 
 // The leader still leads when it wakes, and finds that every lease has run out.
 func TestNoTenantLeaseRunsOutWhileTheClusterIsPaused(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	const seconds = 10

@@ -18,6 +18,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
@@ -101,6 +102,7 @@ func TestAfterAnOverrideOnlyLeaseCallsAreRefused(t *testing.T) {
 
 // The lease of an hour is cut to the bound. The wait must not run while the gates are shut, nor end with its leader.
 func TestTheWaitAfterAnOverrideEndsOnlyWithEveryOldLease(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const bound = 5 * time.Second
 	c := newCluster(t)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/member/leases"
 )
 
@@ -77,6 +78,7 @@ func (r *renewals) check() {
 
 // The renewals fall on both sides of each checkpoint, and of the leases' end, while commits are slow.
 func TestARenewalHoldsForItsWholeTTL(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	r := c.grantMany(members[0].client(), 200, 5)
@@ -101,6 +103,7 @@ func TestARenewalHoldsForItsWholeTTL(t *testing.T) {
 
 // Raft has a leader throughout, so checkpoints go on. The next leader starts from the last.
 func TestAnElectionAfterAnOutageChargesNoLeaseForIt(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const ttl, outage = 600 * time.Second, 12 * time.Second
 	c := newCluster(t)
@@ -135,6 +138,7 @@ func (c *cluster) timeToLive(client *clientv3.Client, id clientv3.LeaseID) (left
 
 // The leader that ends the outage has not seen it begin, and has made checkpoints of its own in it.
 func TestAnElectionInAnOutageChargesNoLeaseForIt(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const ttl = 600 * time.Second
 	c := newCluster(t)
@@ -159,6 +163,7 @@ func TestAnElectionInAnOutageChargesNoLeaseForIt(t *testing.T) {
 // A checkpoint falls due in the pause. Whether it is reckoned before the pause is repaid depends on which
 // of two timers wakes first, so several clusters try.
 func TestAnElectionAfterAPauseChargesNoLeaseForIt(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	var clusters sync.WaitGroup
 	for i := range 8 {
@@ -188,6 +193,7 @@ func electAfterPause(t *testing.T) {
 
 // etcd revokes 1,000 leases a second, so the last of many are overdue for a while.
 func TestALeaseThatIsOverdueShowsNoNegativeTime(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, client := servingAlone(t)
 	const leases = 4000
@@ -221,6 +227,7 @@ func TestALeaseThatIsOverdueShowsNoNegativeTime(t *testing.T) {
 
 // The gates open at once, and the leader repays the outage at its next beat.
 func TestTheTimeLeftOnALeaseNeverCountsAnOutage(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const ttl, outage = 600 * time.Second, 4 * time.Second
 	c := newCluster(t)
@@ -251,6 +258,7 @@ func TestTheTimeLeftOnALeaseNeverCountsAnOutage(t *testing.T) {
 
 // etcd revokes 16 leases at a time, so the leader is deposed with most of them still to do.
 func TestADeposedLeaderRevokesNoLeaseThatItsHeirRenewed(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	r := c.grantMany(members[1].client(), 400, 4)
@@ -267,6 +275,7 @@ func TestADeposedLeaderRevokesNoLeaseThatItsHeirRenewed(t *testing.T) {
 }
 
 func TestALeaderThatAloneIsShutStillEndsLeases(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	members := c.form(3)
@@ -304,6 +313,7 @@ func TestNoTenantLeaseRunsOutWhileOnlyHeartbeatsPass(t *testing.T) {
 
 // Raft logs an empty entry in place of a membership change that it drops, and etcd takes that for an election.
 func TestAnEmptyEntryInMidTermRestartsNoLease(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	p := c.form(1)[0]

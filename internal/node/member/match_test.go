@@ -24,6 +24,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/fatal"
 	"requorum/internal/node/pace"
 )
@@ -59,6 +60,7 @@ func init() {
 }
 
 func TestACopyThatSkipsAWriteAnswersNobody(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, tc := range map[string]struct {
 		key           string
@@ -173,6 +175,7 @@ func TestNoCopyOfAWrongCopyGetsAVote(t *testing.T) {
 }
 
 func TestNoVoterVouchesForTheWrongLeaderWhoseSnapshotItNeeds(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	wrong := c.create(fleet.AsSource).runWith(skipping)

@@ -18,6 +18,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/volume"
@@ -198,6 +199,7 @@ func TestOnlyOneOfTwoRacingChangesIsMade(t *testing.T) {
 }
 
 func TestAJoinerIsSentASnapshotAndHashesTheSame(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	leader := c.form(1)[0]

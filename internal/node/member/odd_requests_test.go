@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/lab/known"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/livegate"
 )
 
@@ -118,6 +119,7 @@ func TestAWatchGetsNoEventOfAnEarlierOneWithItsID(t *testing.T) {
 }
 
 func TestAWatchFromNowBeginsJustAfterTheRevisionOfItsReply(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, client := servingAlone(t)
 	ctx, stop := context.WithCancel(c.context())

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/threads"
 )
 
@@ -78,6 +79,7 @@ func TestATokenEndsWithItsPasswordOnAMemberThatIsBehindAndOnItsStreams(t *testin
 }
 
 func TestACallThatWaitsForItsHashEndsWithItsLogin(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	members := c.form(2)

@@ -13,6 +13,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/lab/slow"
 )
 
 // withApp returns root's client, and that of a user whose role has no permission yet.
@@ -149,6 +151,7 @@ func TestAGrantOfFewerRightsReplacesTheOldOneThoughAMemberIsDown(t *testing.T) {
 
 // The grants go through a follower, and the role's user is served by every member.
 func TestAGrantOfFewerRightsKeepsTheRestMeanwhile(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	ctx, first := c.context(), members[0].client()

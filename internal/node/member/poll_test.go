@@ -15,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/raft/v3"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/pki"
 )
 
@@ -77,6 +78,7 @@ func TestAWholeClusterWhoseMirrorsAreSealedRefusesEveryRead(t *testing.T) {
 }
 
 func TestAPolledRenewalHoldsForItsWholeTTL(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	const ttl = 2

@@ -22,6 +22,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -29,6 +30,7 @@ import (
 
 // The test stands in for the sender, so that the transfer lasts for as long as it likes.
 func TestAMemberIsSlowWhileASnapshotArrives(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	p := c.form(1)[0]
@@ -79,6 +81,7 @@ func init() {
 }
 
 func TestAnIdleMemberIsReadyAgainAfterOneSlowSync(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	p := newCluster(t).create(fleet.AsSource).runWith(slowSync)
 	serve(time.Hour, p)

@@ -18,6 +18,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 )
@@ -64,6 +65,7 @@ func behindSlowLink(leader, follower *process, delay time.Duration) (connections
 // One at a time these would take five minutes. Each is sent three times, as etcd's Go client does while it waits.
 // Under the race detector it needs several cores, so it does not run beside the others.
 func TestAFollowerKeepsUpWithThousandsOfRenewalsOnOneStream(t *testing.T) {
+	slow.Test(t)
 	const leases, repeats, missing = 2000, 3, 7
 	c := newCluster(t)
 	members := c.form(2)

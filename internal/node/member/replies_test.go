@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"requorum/internal/lab/known"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/jsonapi"
 	"requorum/internal/node/limits"
 	"requorum/internal/node/pace"
@@ -95,6 +96,7 @@ func (c pausingConn) Read(p []byte) (int, error) {
 }
 
 func TestAClientThatStopsReadingHoldsUpOnlyListingsAndNotForLong(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const values = replyBudget>>20 + 1
 	p := holding(t, values)

@@ -24,6 +24,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/known"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/turns"
 	"requorum/internal/wire/api"
@@ -37,6 +38,7 @@ func (p *process) leaveFree(bytes int64) {
 }
 
 func TestATenantCannotEndTheAlarmThatGuardsADisk(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	members := c.form(2)
@@ -82,6 +84,7 @@ func TestADefragmentationOnAShortDiskWaitsForItsNeighbours(t *testing.T) {
 }
 
 func TestADefragmentationThatLackedRoomIsDueOnceThereIsSome(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	c.tuning.QuotaBytes = 16 << 20
@@ -133,6 +136,7 @@ func TestEachAlarmHasItsOwnAge(t *testing.T) {
 }
 
 func TestATenantCannotEndTheAlarmOfAShortMemberThatIsSilent(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	client, silent := members[0].client(), members[2]

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/member/logins"
 	"requorum/internal/node/member/peering"
 )
@@ -27,6 +28,7 @@ func (p *process) userTicks() (ticks int) {
 }
 
 func TestAPasswordIsHashedOnceInItsCluster(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	first, told, restarted := members[0], members[1], members[2]

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/api"
 )
 
@@ -28,6 +29,7 @@ func init() {
 
 // The followers commit by themselves, and the leader's etcd hears of a burst's commit a megabyte at a time.
 func TestAFollowerKnowsOfALeaseThatItsSlowLeaderHasYetToApply(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	members := c.form(3)

@@ -26,6 +26,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/boltfile"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
@@ -34,6 +35,7 @@ import (
 )
 
 func TestADownloadThatStallsAndADefragmentationHangNoMember(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	p := c.form(1)[0]
@@ -72,6 +74,7 @@ func TestADownloadThatStallsAndADefragmentationHangNoMember(t *testing.T) {
 }
 
 func TestAMemberThatCaughtUpBySnapshotServesAnIdleCluster(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	members[2].kill()
@@ -90,6 +93,7 @@ func TestAMemberThatCaughtUpBySnapshotServesAnIdleCluster(t *testing.T) {
 }
 
 func TestNoDownloadHoldsOffTheOperatorsDefragmentation(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	p := c.form(1)[0]
@@ -145,6 +149,7 @@ func saved(t *testing.T, download io.Reader) string {
 
 // The client reads only as much as keeps its download alive, until both defragmentations have ended.
 func TestNoDownloadHoldsOffATenantsDefragmentation(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, client := servingAlone(t)
 	for range 40 {

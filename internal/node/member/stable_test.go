@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/pki"
 )
 
@@ -48,6 +49,7 @@ func TestTheMemberListShowsWhoCanAnswer(t *testing.T) {
 }
 
 func TestADefragmentationAtTheStableAddressReachesEveryVoterOrFails(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := behindAStableAddress(t)
 	client := members[0].client()

@@ -12,10 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+
+	"requorum/internal/lab/slow"
 )
 
 // Members are stopped at random, some for long enough to lose the lead. Renewals come just as their leases run out.
 func TestNoLeaseEndsEarlyOnMembersThatAreStarved(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const holders, enough = 24, 60
 	c, members := whole(t)

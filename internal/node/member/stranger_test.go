@@ -14,6 +14,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/pace"
@@ -64,6 +65,7 @@ func TestAJoinerThatRejoinsPublishesOnlyItsNewID(t *testing.T) {
 }
 
 func TestALeaderThatRejoinedBeforeItsFirstMarkFillsAnEmptyMember(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	k, source, second := c.newKeeper(), members[1], members[2]

@@ -26,6 +26,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
@@ -103,6 +104,7 @@ func TestASurvivorIsLiveAndAdvertisesTheStableAddress(t *testing.T) {
 }
 
 func TestAPlannedStopOrRemovalFailsNoWrite(t *testing.T) {
+	slow.Test(t)
 	for name, end := range map[string]func(members []*process) *process{
 		"the leader is stopped": func(members []*process) *process {
 			members[0].signal(syscall.SIGTERM)
@@ -170,6 +172,7 @@ func TestTheQuotaIsKept(t *testing.T) {
 }
 
 func TestKeptEntriesAreBoundedInBytes(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const keptBytes = 64 << 20
 	c := newCluster(t)
@@ -207,6 +210,7 @@ func TestALongLeaseKeepsItsTimeLeftThroughAHandOver(t *testing.T) {
 
 // The old majority lives on, with nothing sealed but one mirror and the survivor.
 func TestAMajorityWithASealedMirrorAnswersNoRead(t *testing.T) {
+	slow.Test(t)
 	for name, mirrored := range map[string]int{"the leader's": 0, "a follower's": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -18,6 +18,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/known"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/fatal"
 )
@@ -37,6 +38,7 @@ func init() {
 }
 
 func TestTimeToLiveIsAnsweredWhileLeasesRunOutOnASlowLeader(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	p := c.create(fleet.AsSource).runWith(slowToRevoke)

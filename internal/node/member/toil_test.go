@@ -11,9 +11,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 )
 
 func TestAMemberSaysThatItIsAtWorkOnALongEntry(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	p := c.form(1)[0]

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/pace"
 )
 
@@ -80,6 +81,7 @@ func TestANewMemberRevivesNoTokenThatAnotherKnowsToHaveEnded(t *testing.T) {
 }
 
 func TestATokenOutlivesTheMemberWhereItWasUsed(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const idle = 10 * time.Second
 	c := newCluster(t)
@@ -213,6 +215,7 @@ func TestATokenThatEndedWithAuthStaysEndedWhenEveryMemberRestarts(t *testing.T) 
 }
 
 func TestATokenThatEndedWithAuthStaysEndedAtAMemberThatCaughtUpBySnapshot(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	c.enableAuth(members[0].client())
@@ -275,6 +278,7 @@ func TestNoTokenOutlivesAnOverride(t *testing.T) {
 }
 
 func TestAMemberThatIsBehindAnAnsweredChangeOfRolesRefusesNoWriteForIt(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	c.enableAuth(members[0].client())

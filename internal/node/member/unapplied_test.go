@@ -17,6 +17,7 @@ import (
 	"go.uber.org/zap"
 
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/pace"
@@ -56,6 +57,7 @@ func TestAFollowerRefusesEntriesOnlyWhileItsApplierHasTooMany(t *testing.T) {
 }
 
 func TestWritersWaitForALeaderThatIsSlowToApply(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	p := c.form(1)[0]

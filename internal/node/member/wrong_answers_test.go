@@ -24,6 +24,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/known"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
@@ -65,6 +66,7 @@ func TestASoundCopyThatIsWrongAnswersNobody(t *testing.T) {
 }
 
 func TestAWrongCopyThatStartsIntoACompactionAnswersNobody(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	client, wrong := members[0].client(), members[2]
@@ -113,6 +115,7 @@ func runFaulty(ctx context.Context, c Config) error {
 }
 
 func TestACopyThatGoesWrongAsItRunsAnswersNobody(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for role, place := range map[string]int{"leader": 0, "follower": 2} {
 		t.Run(role, func(t *testing.T) {

@@ -21,6 +21,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/keeper"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/wire/saves"
@@ -229,6 +230,7 @@ func (m *machine) sealed(after fleet.Position) (_ fleet.Disk, entries []mirror.E
 }
 
 func TestAMirrorHoldsEverySaveThatCounted(t *testing.T) {
+	slow.Test(t)
 	for seed := range uint64(60) {
 		synctest.Test(t, func(t *testing.T) {
 			dice, k := rand.New(rand.NewPCG(seed, 0)), newMachine(t)

@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 )
 
 func readAll(tx backend.ReadTx, read func(backend.ReadTx)) {
@@ -125,6 +126,7 @@ func TestASnapshotIsCompleteOnlyIfWhatWasSentIsSound(t *testing.T) {
 
 // A false alarm would stop every member of a cluster at once.
 func TestEveryKindOfReaderPassesUnderLoad(t *testing.T) {
+	slow.Test(t)
 	path := newPath(t)
 	s := summed(t, path).fill(1, 1)
 	var done atomic.Bool

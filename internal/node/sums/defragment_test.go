@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"requorum/internal/lab/slow"
 )
 
 func requireNoCopyBeside(t *testing.T, path string) {
@@ -20,6 +22,7 @@ func requireNoCopyBeside(t *testing.T, path string) {
 
 // Two stores get the same writes. One is defragmented meanwhile, a commit at a time.
 func TestADefragmentationFollowsWhatIsWrittenMeanwhile(t *testing.T) {
+	slow.Test(t)
 	paths := []string{newPath(t), newPath(t)}
 	packed, plain := summed(t, paths[0]).fill(3*commitRows, 10), summed(t, paths[1]).fill(3*commitRows, 10)
 	churn := func(keys int) {

@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/rows"
+	"requorum/internal/lab/slow"
 )
 
 // relive plays the first steps of a history that the seed draws: puts, deletions, compactions that may be cut
@@ -95,6 +96,7 @@ func TestEveryCompactionUpToAnOldCopysEndKeepsItsCurrentRows(t *testing.T) {
 }
 
 func TestAnOldCopyIsComparedWhateverHasHappenedSince(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for seed := range uint64(40) {
 		early := 1 + rand.IntN(300)
@@ -111,6 +113,7 @@ func TestAnOldCopyIsComparedWhateverHasHappenedSince(t *testing.T) {
 }
 
 func TestCopiesSumTheirKeysAlikeWhateverTheirRestarts(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	compared := 0
 	for seed := range uint64(20) {

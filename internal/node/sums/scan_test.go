@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/boltfile"
 )
 
@@ -34,6 +35,7 @@ func rowsOf(t *testing.T, path string) map[[2]string]string {
 }
 
 func TestDamageIsFoundUnlessItChangesNoRow(t *testing.T) {
+	slow.Test(t)
 	path := newPath(t)
 	s := summed(t, path).fill(600, 40).fill(20, 9000)
 	<-s.compact(s.Rev())

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/lease"
 	"golang.org/x/sys/unix"
+
+	"requorum/internal/lab/slow"
 )
 
 // aged has had each key written twice more, on average. New rows go to the pages that compactions free.
@@ -42,6 +44,7 @@ func bytesPerRead(t *testing.T, do func() error) int64 {
 }
 
 func TestAScatteredDatabaseIsReadInLargeReads(t *testing.T) {
+	slow.Test(t)
 	// A disk that does 3,000 reads a second needs this size for 125 MB/s.
 	const large = 40 << 10
 	path := newPath(t)

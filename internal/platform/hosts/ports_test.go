@@ -16,6 +16,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/known"
+	"requorum/internal/lab/slow"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/pki"
@@ -102,6 +103,7 @@ func TestADeletedClustersPortIsGivenOutOnceNoOtherIsLeft(t *testing.T) {
 }
 
 func TestStableAddressesOutliveEveryOperatorsDisk(t *testing.T) {
+	slow.Test(t)
 	b := newBed(t)
 	first, second := rivals()
 	before := map[fleet.ClusterName]string{}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"requorum/internal/lab/slow"
 )
 
 func TestARaftConnectionGivesUpOnUnacknowledgedBytes(t *testing.T) {
@@ -92,6 +94,7 @@ func TestASnapshotsSenderGivesUpOnAPeerThatIsCutOff(t *testing.T) {
 }
 
 func TestASnapshotsSenderWaitsForAPeerThatIsSlowToRead(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	sender, receiver := snapshotLink(t)
 	go func() {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
 
@@ -94,7 +95,9 @@ func renumber(be backend.Backend, above, to fleet.Revision) error {
 	tx, by := be.BatchTx(), int64(to-above)
 	tx.LockOutsideApply()
 	defer tx.Unlock()
-	keys, values := tx.UnsafeRange(schema.Key, revisionKey(above+1), revisionKey(math.MaxInt64), 0)
+	// The bound is a whole row's key. The sums take a bare revision for a compaction's, and give that no values.
+	end := mvcc.RevToBytes(mvcc.Revision{Main: math.MaxInt64}, mvcc.NewRevBytes())
+	keys, values := tx.UnsafeRange(schema.Key, revisionKey(above+1), end, 0)
 	for i := range keys { // they point into pages that are about to change
 		keys[i], values[i] = slices.Clone(keys[i]), slices.Clone(values[i])
 	}

@@ -16,6 +16,10 @@ The kernel can't tell a member that spins from one that works, so being busy end
 
 The seeded simulation now starves members for up to 6 s at a time, and requires that nothing is closed or restarted and that the cluster serves afterwards. With the agent's word ignored, it closes a generation when all members are starved, and when one of a bare majority is. It also found a case that reading the code had missed. A member with a scheduler's call still in flight counted as able to resume only if it answered.
 
+## One long call
+
+The deletion of 500,000 keys held every member's applier for 3 s. The leader began first, so it was the first to call itself slow. The gateway moved its clients to a follower that was about to say the same, and the deletion's own reply was lost. The gateway could wait a second longer for the others to speak, but that would delay every escape from a slow disk. The applier's count of operations shows nothing either, since one deletion is one operation. So the member looks at the entry: one that spans keys excuses a standstill for up to 20 s.
+
 ## Backing off
 
 The record already says when each generation opened, so backing off needs no new field, and every operator agrees on it. It applies only while a majority of the voters' processes exist on machines that answer. To delay every repeated recovery would have been simpler, but a second zone's death is a repeated recovery too.

@@ -91,11 +91,15 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	m.disk.describe(m.node, &s)
 	s.LeaseBound, s.WantedBound = m.node.bound.State()
 	s.Promise = m.log.Load().promised()
-	m.pulse.describe(&s)
 	m.node.port.pauses.describe(&s)
+	own := s.Latency
+	m.pulse.describe(&s)
+	if !m.node.port.long.excuse(time.Now()) {
+		own = s.Latency
+	}
 	s.Toiling, s.Uncompared = m.pulse.toils(m.node), !m.node.compared.Load()
 	s.Rejoined, s.Calls = m.node.rejoined.Load(), int(m.calls.Load())+m.intake.Waiting()
-	m.latency.Store(int64(s.Latency))
+	m.latency.Store(int64(own))
 	if s.Floor.Commit.Term.Generation() != id.Generation() {
 		s.Floor = fleet.Floor{}
 	}

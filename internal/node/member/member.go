@@ -66,7 +66,7 @@ type member struct {
 	peerConns connections
 	clients   atomic.Pointer[clientServers]
 	ending    endingCertificate
-	// latency is the last that it reported.
+	// latency is the last that it reported, but for the wait for a long entry.
 	latency atomic.Int64
 	// calls counts the tenant's that are under way.
 	calls  atomic.Int64

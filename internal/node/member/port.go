@@ -28,6 +28,7 @@ type raftPort struct {
 	ticks     ticks
 	unapplied unapplied
 	unsaved   unsaved
+	long      longEntries
 	// knows reports whether a message with no term is from a member of that generation.
 	knows   func(from fleet.MemberID, g fleet.Generation) bool
 	hearing hearing
@@ -69,6 +70,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 	n.kept.Store(n.Cfg.SnapshotCatchUpEntries)
 	etcdhooks.VetEntries(n.EtcdServer, func(r *pb.InternalRaftRequest) error {
 		n.noteAttempt(r)
+		n.port.long.begin(r, time.Now)
 		if kept := n.kept.Load(); kept > n.Cfg.SnapshotCatchUpEntries {
 			n.Cfg.SnapshotCatchUpEntries = kept // which the applier reads at each compaction, with no lock
 		}
@@ -89,6 +91,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 		if err := n.orphans.Adopt(r, n.KV(), lessor); err != nil {
 			n.sums.Fail(err)
 		}
+		n.port.long.end(time.Now)
 		n.alarmAges.applied(r.Alarm)
 		n.bound.Applied(r, n.sums.Backend(), lessor)
 	})

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -90,5 +92,17 @@ func printModelled(w io.Writer, r modelled.Result) {
 	table.row("clusters", fmt.Sprintf("%d lost quorum, %d recovered (%d hot), %d forced that had kept it", r.LostQuorum, r.Recovered, r.Hot, r.Forced))
 	table.row("scheduler", fmt.Sprintf("%d calls, %d refused", r.SchedulerCalls, r.SchedulerRefusals))
 	table.row("time to writable, modelled", fmt.Sprintf("p50 %s, p99 %s, max %s", at(r.P50), at(r.P99), at(r.Max)))
+	b := r.Burst
+	table.row("until then, reports to one operator", fmt.Sprintf("%d, and %d in the busiest 150 ms", b.Reports, b.PeakReports))
+	table.row("operators' memory", fmt.Sprintf("%d MB allocated by both; one grew by %d MB", b.AllocatedBytes/1e6, b.GrownBytes/1e6))
+	table.row("rejoins begun", fmt.Sprint(b.EarlyRejoins))
+	table.row("sent to dead machines", fmt.Sprintf("%d KB", b.BytesToDead/1e3))
+	traffic := func(by string, calls map[string]modelled.Traffic) {
+		for _, path := range slices.Sorted(maps.Keys(calls)) {
+			table.row(by+" "+path, fmt.Sprintf("%d calls, %d KB", calls[path].Calls, calls[path].Bytes/1e3))
+		}
+	}
+	traffic("operators'", b.Calls)
+	traffic("machines'", b.Passed)
 	table.flush()
 }

@@ -18,7 +18,7 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// profiler saves profiles of the operators that outlive the fault. With no directory it does nothing.
+// profiler saves profiles of the operators that outlive the fault. With no directory it saves none.
 type profiler struct {
 	dir    string
 	client *http.Client
@@ -29,9 +29,6 @@ type profiler struct {
 
 func (s *site) profiler(dir string) (*profiler, error) {
 	p := &profiler{dir: dir, metrics: map[string]string{}}
-	if dir == "" {
-		return p, nil
-	}
 	admin, err := s.credentials(pki.Admin, "admin")
 	if err != nil {
 		return nil, err
@@ -42,6 +39,9 @@ func (s *site) profiler(dir string) (*profiler, error) {
 		p.metrics[string(operatorIn(z))] = fmt.Sprint(host, ":", number+portsPerOperator-1)
 	}
 	p.client = rpc.NewClient(admin, pki.Operator)
+	if dir == "" {
+		return p, nil
+	}
 	return p, os.MkdirAll(dir, 0o755)
 }
 
@@ -53,21 +53,33 @@ func (p *profiler) during(ctx context.Context, stage string, d time.Duration) {
 }
 
 func (p *profiler) save(ctx context.Context, name, path string) {
-	for operator, address := range p.metrics {
+	if p.dir == "" {
+		return
+	}
+	for operator := range p.metrics {
 		p.Go(func() error {
-			request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/debug/pprof/"+path, nil)
+			profile, err := p.get(ctx, operator, "/debug/pprof/"+path)
 			if err != nil {
 				return err
-			}
-			reply, err := p.client.Do(request)
-			if err != nil {
-				return err
-			}
-			profile, err := io.ReadAll(reply.Body)
-			if err = errors.Join(err, reply.Body.Close()); err != nil || reply.StatusCode != http.StatusOK {
-				return errors.Join(fmt.Errorf("%s gave no %s profile: %s", operator, name, reply.Status), err)
 			}
 			return os.WriteFile(filepath.Join(p.dir, operator+"-"+name+".pprof"), profile, 0o644)
 		})
 	}
+}
+
+// get reads a page from an operator's port for metrics.
+func (p *profiler) get(ctx context.Context, operator, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+p.metrics[operator]+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := p.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	page, err := io.ReadAll(reply.Body)
+	if err = errors.Join(err, reply.Body.Close()); err != nil || reply.StatusCode != http.StatusOK {
+		return nil, errors.Join(fmt.Errorf("%s did not give %s: %s", operator, path, reply.Status), err)
+	}
+	return page, nil
 }

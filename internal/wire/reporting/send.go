@@ -45,6 +45,8 @@ type Sender struct {
 	Sick func(bool)
 	// Room, if set, returns the machine's disk and memory.
 	Room func() room.Machine
+	// Sent, if set, is called for each report.
+	Sent func()
 
 	// known is what the operator has been sent, or nil if it needs everything.
 	known     Hints
@@ -97,6 +99,9 @@ func (s *Sender) next(now Hints) api.Report {
 	if s.Room != nil && (report.Full || s.Room() != s.knownRoom) {
 		s.knownRoom = s.Room()
 		report.Room = s.knownRoom
+	}
+	if s.Sent != nil {
+		s.Sent()
 	}
 	s.known, s.sent, report.Echo = now, time.Now(), echo
 	return report

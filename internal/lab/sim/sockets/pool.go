@@ -58,7 +58,9 @@ func (p *Pool) deliver(k kind, to id, body []byte) {
 		s.opened <- string(body)
 	case k == closed:
 		s.end()
-	case !s.host.Silent.Load():
+	case s.host.Silent.Load():
+		s.host.Dropped.Add(int64(len(body)))
+	default:
 		s.mu.Lock()
 		s.unread.Write(body)
 		s.mu.Unlock()
@@ -71,6 +73,8 @@ type Host struct {
 	Pool *Pool
 	// Silent makes it like a dead machine: its connections, old and new, hang and are not reset.
 	Silent atomic.Bool
+	// Dropped counts the bytes that have come since.
+	Dropped atomic.Int64
 }
 
 // Listen listens on host:port for as long as the holder runs.

@@ -86,6 +86,7 @@ func printModelled(w io.Writer, r modelled.Result) {
 	}
 	fmt.Fprintf(w, "Modelled: %d clusters on %d machines, seed %d. The operators and their ledger are real.\n\n", r.Clusters, r.Machines, r.Seed)
 	table := newColumns(w)
+	table.row("start", fmt.Sprintf("%.0f s", r.Start))
 	table.row("cores", fmt.Sprintf("%d for the operators, who used %.1f in the recovery (%.1f core-seconds); the model itself used %.1f while healthy", r.Cores, r.RecoveryCores, r.RecoveryCoreSeconds, r.ModelCores))
 	table.row("busiest operator, healthy", fmt.Sprintf("%.2f cores, %d MB, view age p99 %.2f s", r.OperatorCores, r.OperatorBytes/1e6, r.ViewAgeP99))
 	table.row("slowest call, healthy", fmt.Sprintf("status %.2f s, explain %.2f s", r.Status, r.Explain))

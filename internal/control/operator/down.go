@@ -16,6 +16,7 @@ import (
 	"requorum/internal/wire/beats"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
+	"requorum/internal/wire/word"
 )
 
 // listener hears the machines' beats, agrees with the other operators on which racks and zones are down, and spreads that word.
@@ -28,10 +29,14 @@ type listener struct {
 	wantsBeat atomic.Int64
 	// These wake the loops that would otherwise learn of a finding or a verdict at their next turn.
 	found, sweep, recount chan struct{}
+	teller                *word.Teller
 }
 
 func newListener(o *Operator) *listener {
 	l := &listener{o: o, found: make(chan struct{}, 1), sweep: make(chan struct{}, 1), recount: make(chan struct{}, 1)}
+	l.teller = &word.Teller{Credentials: o.Credentials, Agents: o.Agents, Now: func() word.Moment {
+		return word.Moment{Run: o.hints.began.UnixNano(), Stamp: o.hints.stamp()}
+	}}
 	l.silent.Store(new([]string))
 	l.fell.Store(new(time.Time))
 	return l
@@ -44,6 +49,7 @@ func (l *listener) run(ctx context.Context) {
 			return beats.Run(ctx, links, agent, b, func(at time.Time) { l.hear(b.Machine, at) })
 		})
 	})
+	go l.keepRehearsing(ctx)
 	var others []chan struct{}
 	for id, addr := range l.o.Peers {
 		if id != l.o.id {

@@ -76,7 +76,7 @@ func (h *hints) stamp() int64 { return h.began.UnixNano() + int64(time.Since(h.b
 func (h *hints) receive(from fleet.MachineID, r api.Report) api.ReportAck {
 	age := time.Duration(h.stamp() - r.Echo)
 	current := h.take(from, r, age >= 0 && age < maxReportAge)
-	return api.ReportAck{Stamp: h.stamp(), WantFull: !current, Rest: h.timing().Sparse, Sick: unfitForClients(h.machine(from).Health)}
+	return api.ReportAck{Stamp: h.stamp(), Run: h.began.UnixNano(), WantFull: !current, Rest: h.timing().Sparse, Sick: unfitForClients(h.machine(from).Health)}
 }
 
 // take records a report, and says whether the machine's picture is now current. A floor is true

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -11,10 +12,12 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/word"
 )
 
-// In a fleet of up to toldByAll machines each operator tells every one, and the quickest wins. In a larger one
-// that would hold up the recoveries, so they share the machines. One that is missed waits for its own time-outs.
+// Most machines hear of a verdict through their rack. An operator tells a machine itself if no rehearsal has reached it,
+// which is so for all until the fleet's version is 0.2. While those are at most toldByAll, each operator tells every one,
+// and the quickest wins. More would hold up the recoveries, so the operators share them.
 const toldByAll = 128
 
 // tidings is word of places that are down, or in doubt if it is early.
@@ -29,19 +32,57 @@ type tidings struct {
 // standing is what some tidings mean for one machine. It is ours if this operator is to tell it.
 type standing struct{ news, down, ours bool }
 
-func (l *listener) standings(t tidings) map[fleet.MachineID]standing {
-	machines, tellers := l.o.hints.machines(), append(t.others, l.o.id) //nolint:gocritic // nobody else has the slice
+// spread tells every living machine of the tidings.
+func (l *listener) spread(ctx context.Context, t tidings) {
+	tellers := slices.Concat(t.others, []fleet.OperatorID{l.o.id})
+	said := word.Tidings{News: t.news.Outline(), Down: t.down.Outline(), Early: t.early}
+	routed, awaitMissed := l.teller.Tell(ctx, said, t.down)
+	l.tellDirectly(ctx, t, l.shareOf(t, tellers, routed))
+	if t.early { // the verdict would overtake a second try
+		return
+	}
+	// A rack that has fallen since gives no answer, and needs no word.
+	missed := slices.DeleteFunc(awaitMissed(), func(id fleet.MachineID) bool { return l.o.hints.judge.Down()[l.o.hints.siteOf(id).RackPlace()] })
+	// If many are late to answer, it is because they or this operator are busy, and more calls would make that worse.
+	if len(missed) > 0 && len(missed) <= toldByAll {
+		slog.Info("some machines were not reached through their racks, and are told directly", "machines", len(missed), "first", missed[0])
+		l.tellDirectly(ctx, t, missed)
+	}
+}
+
+// shareOf returns the living machines that no route reaches, and that this operator is to tell.
+func (l *listener) shareOf(t tidings, tellers []fleet.OperatorID, routed map[fleet.MachineID]bool) (ours []fleet.MachineID) {
+	for id, m := range l.o.hints.machines() {
+		if !routed[id] && !t.down[m.Site().RackPlace()] {
+			ours = append(ours, id)
+		}
+	}
+	if len(ours) <= toldByAll {
+		return ours
+	}
+	return slices.DeleteFunc(ours, func(id fleet.MachineID) bool { return rendezvous(tellers, string(id)) != l.o.id })
+}
+
+func (l *listener) standings(t tidings, ours []fleet.MachineID) map[fleet.MachineID]standing {
+	machines := l.o.hints.machines()
 	all := make(map[fleet.MachineID]standing, len(machines))
 	for id, m := range machines {
 		rack := m.Site().RackPlace()
-		all[id] = standing{t.news[rack], t.down[rack], !t.down[rack] && (len(machines) <= toldByAll || rendezvous(tellers, string(id)) == l.o.id)}
+		all[id] = standing{news: t.news[rack], down: t.down[rack]}
+	}
+	for _, id := range ours {
+		all[id] = standing{all[id].news, all[id].down, true}
 	}
 	return all
 }
 
-// spread tells the clusters that the news concerns of all that is down.
-func (l *listener) spread(ctx context.Context, t tidings) {
-	of := l.standings(t)
+// tellDirectly tells the members on those machines of all that is down, if the news concerns their clusters. It also tells
+// every member of a cluster in which one has exited, since a rack's word names only places.
+func (l *listener) tellDirectly(ctx context.Context, t tidings, machines []fleet.MachineID) {
+	if len(machines) == 0 && (t.early || !l.o.hints.anyExited()) {
+		return
+	}
+	of := l.standings(t, machines)
 	parts := inParts(slices.Collect(l.o.store.Each), func(records []*ledger.Record) downWords {
 		part := downWords{}
 		for _, r := range records {
@@ -68,7 +109,7 @@ func (l *listener) spread(ctx context.Context, t tidings) {
 func (l *listener) tellOfExit(ctx context.Context, name fleet.ClusterName) {
 	if r, found := l.o.store.Peek(name); found {
 		words := downWords{}
-		l.address(words, &r.Cluster, l.o.hints.judge.Down().Of(&r.Cluster, l.o.hints.siteOf), func(id fleet.MachineID) bool { return id != "" })
+		l.address(words, &r.Cluster, l.o.hints.judge.Down().Of(&r.Cluster, l.o.hints.siteOf), func(fleet.MachineID) bool { return true })
 		l.send(ctx, words)
 	}
 }
@@ -95,7 +136,7 @@ func (l *listener) address(words downWords, c *fleet.Cluster, word message.Down,
 	}
 	for i := range c.Members {
 		m := &c.Members[i]
-		if !to(m.Machine) || slices.Contains(word.Members, m.ID) {
+		if m.Machine == "" || !to(m.Machine) && len(word.Exited) == 0 || slices.Contains(word.Members, m.ID) {
 			continue
 		}
 		if words[m.Machine] == nil {
@@ -109,6 +150,14 @@ func (l *listener) send(ctx context.Context, words downWords) {
 	for id, word := range words {
 		go ask(ctx, detect.Timeout, api.TellDown, l.o.Agents, l.o.hints.machine(id).Agent, word) //nolint:errcheck // its members then wait for their own time-outs
 	}
+}
+
+// anyExited reports whether a member has ever exited on any machine.
+func (h *hints) anyExited() bool {
+	for range h.withExits.Range {
+		return true
+	}
+	return false
 }
 
 // exited reports whether a member's agent has said so.

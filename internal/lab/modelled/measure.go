@@ -22,14 +22,20 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// measureHealthy waits until every operator is at work and sees every cluster healthy, and then
-// takes the steady state's figures.
-func (s *site) measureHealthy(ctx context.Context, o Options, profiles *profiler, r *Result) error {
+func (s *site) viewer() (*http.Client, error) {
 	viewer, err := s.credentials(pki.Viewer, "viewer")
+	if err != nil {
+		return nil, err
+	}
+	return rpc.NewClient(viewer, pki.Operator), nil
+}
+
+// awaitReady waits until every operator is at work, sees every cluster healthy, and has a route to every machine.
+func (s *site) awaitReady(ctx context.Context, o Options, m *model) error {
+	client, err := s.viewer()
 	if err != nil {
 		return err
 	}
-	client := rpc.NewClient(viewer, pki.Operator)
 	var healthy, working, unmirrored int
 	for name, address := range s.peers {
 		if !await(ctx, o.Patience, func() bool {
@@ -42,7 +48,18 @@ func (s *site) measureHealthy(ctx context.Context, o Options, profiles *profiler
 			return cmp.Or(ctx.Err(), fmt.Errorf("with no fault, %s still sees %d of %d clusters healthy, %d short of mirrors and %d operators at work after %s", name, healthy, o.Clusters, unmirrored, working, o.Patience))
 		}
 	}
+	if !await(ctx, o.Patience, func() bool { return !slices.ContainsFunc(m.machines, func(m *machine) bool { return !m.rehearsed() }) }) {
+		return cmp.Or(ctx.Err(), fmt.Errorf("some machines have had no word through their racks after %s", o.Patience))
+	}
+	return nil
+}
 
+// measureHealthy takes the steady state's figures.
+func (s *site) measureHealthy(ctx context.Context, o Options, profiles *profiler, r *Result) error {
+	client, err := s.viewer()
+	if err != nil {
+		return err
+	}
 	o.Progress(fmt.Sprintf("measuring the healthy fleet for %s", o.Steady))
 	profiles.during(ctx, "rest", o.Steady)
 	operators, accepted := pidsOf(s.operators), s.accepted.Load()

@@ -37,6 +37,7 @@ import (
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/reporting"
 	"requorum/internal/wire/rpc"
+	"requorum/internal/wire/word"
 )
 
 // The agent does all its periodic work on one beat, so that an idle one seldom wakes.
@@ -88,6 +89,8 @@ type agent struct {
 	served    *servedFile
 	keeper    *keeper.Keeper
 	sharer    *sharer
+	words     *word.Hearer
+	meanings  *word.Interpreter
 	reporters []signal
 	sickness  sickness
 	kernel    limits.Kernel
@@ -156,6 +159,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	}
 	a.operators = leasing.NewOperators(a.machine, a.lines.Before(a.reports), c.Operators)
 	a.beginLease()
+	a.listenForWords()
 	for range c.ReportTo {
 		a.reporters = append(a.reporters, newSignal())
 	}
@@ -244,6 +248,7 @@ func (a *agent) routes() http.Handler {
 	a.lease.Mount(mux)
 	echo.Mount(mux)
 	beats.Mount(mux)
+	a.words.Mount(mux)
 	api.TellDown.Handle(mux, a.tellDown)
 	api.FollowFloors.HandleStream(mux, a.tellFloors)
 	api.SalvageVolume.HandleStream(mux, a.salvage)
@@ -313,6 +318,7 @@ func (a *agent) keepTime() {
 		a.announce()
 		if n%beatsPerShare == 0 {
 			a.shareFloors()
+			a.tasks.Go(func() { a.meanings.Refresh(a.life) })
 			a.spreadSickness()
 			save.raise()
 		}

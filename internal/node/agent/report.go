@@ -20,7 +20,7 @@ const (
 
 // report keeps one operator up to date, over a line that also carries their calls to each other.
 func (a *agent) report(i int, links *http.Client, calls http.Handler) {
-	sender := reporting.Sender{Links: links, Client: a.reports, Operator: a.ReportTo[i], Calls: calls, Due: a.reporters[i], Hints: a.hints, Room: a.gauges.read}
+	sender := reporting.Sender{Links: links, Client: a.reports, Operator: a.ReportTo[i], Calls: calls, Due: a.reporters[i], Hints: a.hints, Room: a.gauges.read, Answered: a.words.SetClock}
 	// ReportTo may be other ways to the same operators.
 	known := a.ReportTo
 	if len(a.Operators) == len(known) {

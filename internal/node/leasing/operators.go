@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
@@ -138,6 +139,11 @@ func (o *Operators) JudgeExpectedBy(name string) func(context.Context, mirror.Re
 	return func(ctx context.Context, ref mirror.Ref) (mirror.Standing, error) {
 		return ask(ctx, o, name, askTimeout/3, api.JudgeExpected, ref)
 	}
+}
+
+// FindNeighbours asks where the peers and keepers of some members are, at the named operator first if there is one.
+func (o *Operators) FindNeighbours(ctx context.Context, first fleet.OperatorID, of []fleet.VolumeID) (map[fleet.VolumeID]detect.Neighbours, error) {
+	return ask(ctx, o, string(first), hedgeAfter, api.FindNeighbours, of)
 }
 
 // RaiseLeaseBound puts a member's bound on its tenant's leases on record.

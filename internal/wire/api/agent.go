@@ -84,6 +84,8 @@ type Report struct {
 // ReportAck answers a report. On a line, few are answered.
 type ReportAck struct {
 	Stamp int64 `json:"stamp"`
+	// Run tells this start of the operator from any other.
+	Run int64 `json:"run,omitzero"`
 	// WantFull asks for a full report next.
 	WantFull bool `json:"wantFull,omitempty"`
 	// Rest, if set, asks for a report with no change in it only on every other beat.

@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"requorum/internal/core/fleet"
@@ -24,6 +25,8 @@ type Credentials struct {
 	roots *x509.CertPool
 
 	shutOut shutOut
+	// signers has the certificate of each Identity whose statement was last verified.
+	signers sync.Map
 }
 
 // lastPair is the pair that was last parsed, so that a handshake need only compare the files.

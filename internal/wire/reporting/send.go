@@ -45,6 +45,8 @@ type Sender struct {
 	Sick func(bool)
 	// Room, if set, returns the machine's disk and memory.
 	Room func() room.Machine
+	// Answered, if set, is given each answer that comes by a line, with the operator's name.
+	Answered func(fleet.OperatorID, api.ReportAck)
 	// Sent, if set, is called for each report.
 	Sent func()
 
@@ -154,6 +156,9 @@ func (s *Sender) use(ctx context.Context, line *rpc.Line) {
 		err := line.Run(ctx, s.Calls, func(_ context.Context, note []byte) error {
 			var ack api.ReportAck
 			err := json.Unmarshal(note, &ack)
+			if err == nil && s.Answered != nil {
+				s.Answered(fleet.OperatorID(line.Peer()), ack)
+			}
 			select {
 			case acks <- ack:
 			default: // the operator says it again

@@ -67,25 +67,22 @@ func (m *machine) tellMembers(words map[fleet.VolumeID]message.Down) {
 	}
 }
 
-// heed hastens a member's alarm or its election. Its agent hears of each change, as a real one does.
+// heed hastens a member's alarm or its election. As with a real agent, only the alarm is reported at once.
 func (m *machine) heed(id fleet.VolumeID, down message.Down) {
-	var alarm, elects bool
+	var alarm bool
 	_ = m.on(id, func(v *volume) error { // it may have moved
 		if v.told || len(down.Members) == 0 {
 			return nil
 		}
 		v.told = true
 		g := v.cluster.groups[v.identity.Generation()]
-		alarm, elects = v.state().Alarm, g != nil && !g.elected.IsZero()
-		if soon := time.Now().Add(succession); elects && soon.Before(g.elected) {
+		alarm = v.state().Alarm
+		if soon := time.Now().Add(succession); g != nil && soon.Before(g.elected) {
 			g.elected = soon
 		}
 		return nil
 	})
-	if alarm || elects {
+	if alarm {
 		m.announce()
-	}
-	if elects {
-		time.AfterFunc(succession+commitTime, m.announce)
 	}
 }

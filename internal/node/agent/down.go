@@ -49,11 +49,16 @@ func (a *agent) tellMembers(words map[fleet.VolumeID]message.Down) {
 			continue
 		}
 		p := s.proc
-		p.down, p.toldDown = down, time.Now()
+		p.down, p.toldDown, p.toldAs = down, time.Now(), p.Identity()
 		go func() {
 			ctx, cancel := context.WithTimeout(a.life, pushTimeout)
 			defer cancel()
 			_, _ = api.NoteDown.Call(ctx, a.members, p.Address.Control, down) // or else it waits for its own time-outs
 		}()
 	}
+}
+
+// canWait reports whether a change in the member's hint only follows from the word that it has just been given. It needs agent.mu.
+func (p *process) canWait(was, now api.VolumeHint) bool {
+	return time.Since(p.toldDown) < detect.Timeout && len(p.down.Members) > 0 && p.toldAs == p.Identity() && detect.Implied(was, now)
 }

@@ -77,7 +77,7 @@ func (a *agent) hear(s *slot, p *process, state message.MemberState) {
 		a.expectWord(p)
 	}
 	s.service.see(p.Identity().Member, old, state, p.heard.Add(-state.Age(api.Now())))
-	if before.Gist() != a.hint(s).Gist() {
+	if after := a.hint(s); before.Gist() != after.Gist() && !p.canWait(before, after) {
 		a.announce()
 	}
 	if old.Leased && !state.Leased && !state.Frozen || old.Leased && !old.Membership.Equal(state.Membership) {

@@ -65,9 +65,10 @@ type process struct {
 	frozen    bool
 	entering  fleet.Generation
 	retelling bool
-	// down is what it was last told is down, at toldDown.
+	// down is what it was last told is down, at toldDown, while it had the identity toldAs.
 	down     message.Down
 	toldDown time.Time
+	toldAs   fleet.Identity
 }
 
 // Identity is what the member is now.

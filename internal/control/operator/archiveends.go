@@ -1,7 +1,7 @@
 package operator
 
 import (
-	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,30 +12,66 @@ import (
 // archiveEnds has the furthest that any agent has said each archive reaches. A recovery needs that just when the
 // leader has stopped reporting. It is kept by generation, since an override may use an index again.
 type archiveEnds struct {
+	// mu guards only the map. Every busy member reports a new end twice a second, and in a fleet of 40,000
+	// clusters one lock for them all would hold every report up for seconds.
 	mu        sync.Mutex
-	byCluster map[fleet.ClusterUID]map[fleet.Generation]fleet.Index
+	byCluster map[fleet.ClusterUID]*archiveEnd
 }
 
-func (e *archiveEnds) raise(by fleet.Identity, to fleet.Index) {
+// archiveEnd is one cluster's.
+type archiveEnd struct {
+	mu   sync.Mutex
+	ends []generationEnd
+	// dropped is set once it is no longer in byCluster.
+	dropped bool
+}
+
+type generationEnd struct {
+	in fleet.Generation
+	at fleet.Index
+}
+
+// raise returns where the cluster's ends are kept. Passing that in the next time, for the same cluster, saves looking it up.
+func (e *archiveEnds) raise(kept *archiveEnd, by fleet.Identity, to fleet.Index) *archiveEnd {
+	for kept == nil || !kept.raise(generationEnd{by.Generation(), to}) {
+		kept = e.find(by.UID)
+	}
+	return kept
+}
+
+func (e *archiveEnds) find(uid fleet.ClusterUID) *archiveEnd {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.byCluster == nil {
-		e.byCluster = map[fleet.ClusterUID]map[fleet.Generation]fleet.Index{}
+		e.byCluster = map[fleet.ClusterUID]*archiveEnd{}
 	}
-	if e.byCluster[by.UID] == nil {
-		e.byCluster[by.UID] = map[fleet.Generation]fleet.Index{}
+	if e.byCluster[uid] == nil {
+		e.byCluster[uid] = new(archiveEnd)
 	}
-	ends, in := e.byCluster[by.UID], by.Generation()
-	maps.DeleteFunc(ends, func(g fleet.Generation, end fleet.Index) bool { return g < in && end <= to })
-	ends[in] = max(ends[in], to)
+	return e.byCluster[uid]
+}
+
+func (a *archiveEnd) raise(to generationEnd) (kept bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !slices.ContainsFunc(a.ends, func(e generationEnd) bool { return e.in >= to.in && e.at >= to.at }) {
+		a.ends = append(slices.DeleteFunc(a.ends, func(e generationEnd) bool { return e.in <= to.in && e.at <= to.at }), to)
+	}
+	return !a.dropped
 }
 
 func (e *archiveEnds) of(c *fleet.Cluster) (furthest fleet.Index) {
 	e.mu.Lock()
-	defer e.mu.Unlock()
-	for g, end := range e.byCluster[c.UID] {
-		if g > c.FenceThrough {
-			furthest = max(furthest, end)
+	a := e.byCluster[c.UID]
+	e.mu.Unlock()
+	if a == nil {
+		return 0
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, end := range a.ends {
+		if end.in > c.FenceThrough {
+			furthest = max(furthest, end.at)
 		}
 	}
 	return furthest
@@ -44,7 +80,12 @@ func (e *archiveEnds) of(c *fleet.Cluster) (furthest fleet.Index) {
 func (e *archiveEnds) forget(uid fleet.ClusterUID) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	delete(e.byCluster, uid)
+	if a := e.byCluster[uid]; a != nil {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.dropped = true
+		delete(e.byCluster, uid)
+	}
 }
 
 // archiving sums up what this replica knows of a cluster's archive.

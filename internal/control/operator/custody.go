@@ -73,8 +73,7 @@ func (h *hints) credit(m *report, v *held) {
 	}
 	v.floor = h.floors.raise(v.floor, v.UID, v.Identity().FloorKey(), v.Floor)
 	if v.archived != v.Archived {
-		v.archived = v.Archived
-		h.archived.raise(v.Identity(), v.Archived)
+		v.archived, v.end = v.Archived, h.archived.raise(v.end, v.Identity(), v.Archived)
 	}
 }
 
@@ -110,7 +109,7 @@ func (h *hints) review(all bool) {
 // succeed returns what is held of a hint that has news. was may be nil.
 func succeed(was *held, v api.VolumeHint) *held {
 	if was != nil && was.Identity() == v.Identity() {
-		return &held{VolumeHint: v, floor: was.floor, credited: was.credited, followed: true}
+		return &held{VolumeHint: v, floor: was.floor, end: was.end, credited: was.credited, followed: true}
 	}
 	return &held{VolumeHint: v}
 }

@@ -51,10 +51,11 @@ type report struct {
 	endHeard context.CancelFunc
 }
 
-// held is the last hint of a volume, and a short way to its member's floor.
+// held is the last hint of a volume, and a short way to its member's floor and its archive's end.
 type held struct {
 	api.VolumeHint
 	floor *floor
+	end   *archiveEnd
 	// archived is the last Archived that was taken note of.
 	archived fleet.Index
 	// credited is set once the machine was known to have the volume.

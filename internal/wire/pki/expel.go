@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"requorum/internal/wire/beat"
@@ -68,7 +69,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, config := &accepted{raw, l}, l.config.Clone()
+	conn, config := &accepted{Conn: raw, by: l}, l.config.Clone()
 	config.NextProtos = []string{"h2", "http/1.1"}
 	config.VerifyConnection = func(s tls.ConnectionState) error {
 		l.open.Store(conn, s.PeerCertificates[0])
@@ -81,9 +82,39 @@ func (l *listener) Accept() (net.Conn, error) {
 	return tls.Server(conn, config), nil
 }
 
+// accepted is a connection beneath TLS. A server's limit on a handshake is meant for slow clients, so it starts anew when
+// the server turns to the client's hello, and again when it answers. A server that is short of CPU would otherwise do
+// the work of each handshake, and then throw it away for being late.
 type accepted struct {
 	net.Conn
 	by *listener
+	// allowed is that limit. greeted and answered are set by the first read and the first write.
+	allowed           atomic.Int64
+	greeted, answered atomic.Bool
+}
+
+func (a *accepted) SetWriteDeadline(t time.Time) error {
+	if !t.IsZero() && !a.greeted.Load() {
+		a.allowed.Store(int64(time.Until(t)))
+	}
+	return a.Conn.SetWriteDeadline(t)
+}
+
+func (a *accepted) Read(p []byte) (int, error) {
+	n, err := a.Conn.Read(p)
+	a.restartLimit(&a.greeted)
+	return n, err
+}
+
+func (a *accepted) Write(p []byte) (int, error) {
+	a.restartLimit(&a.answered)
+	return a.Conn.Write(p)
+}
+
+func (a *accepted) restartLimit(done *atomic.Bool) {
+	if allowed := time.Duration(a.allowed.Load()); !done.Load() && !done.Swap(true) && allowed > 0 {
+		_ = a.SetDeadline(time.Now().Add(allowed)) // it fails only once the connection is closed
+	}
 }
 
 func (a *accepted) Close() error {

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/lab/known"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/reporting"
@@ -76,7 +75,7 @@ func (c *costly) Read(p []byte) (int, error) {
 func TestAnOperatorThatIsShortOfCPUGetsThroughItsHandshakes(t *testing.T) {
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError)) // each handshake that is given up is logged
 	synctest.Test(t, func(t *testing.T) {
-		const machines, each, allowed = 50, time.Second, 20 * time.Minute
+		const machines, each, allowed = 50, time.Second, 4 * time.Minute
 		authority, err := pki.CreateAuthority(t.TempDir())
 		require.NoError(t, err)
 		issue := func(role pki.Role, name string) *pki.Credentials {
@@ -110,12 +109,7 @@ func TestAnOperatorThatIsShortOfCPUGetsThroughItsHandshakes(t *testing.T) {
 			}).Run(ctx)
 		}
 		time.Sleep(allowed)
-		var result error
-		require.Positive(t, open.Load(), "the first ones are answered in time")
-		if n := open.Load(); n < machines {
-			result = fmt.Errorf("only %d of %d machines have a line after %v", n, machines, allowed)
-		}
-		known.Bug{Name: "a-starved-operator-never-finishes-its-handshakes", Symptom: "machines have a line"}.Always(t, result)
+		require.EqualValues(t, machines, open.Load(), "machines that have a line after %v", allowed)
 		stop()
 		time.Sleep(time.Minute) // for the handshakes that were given up to end
 	})

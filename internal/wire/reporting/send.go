@@ -25,6 +25,8 @@ const (
 	ackTimeout = 2 * time.Second
 	// The sender's clock may run faster than the operator's, by up to one part in drift.
 	drift = 500
+	// The wait for a handshake grows by patienceFactor, up to mostPatience. That is enough for 10,000 agents and a tenth of a core.
+	patienceFactor, mostPatience = 4, 3 * time.Minute
 )
 
 // Hints describes every volume on a machine.
@@ -50,6 +52,8 @@ type Sender struct {
 	// Sent, if set, is called for each report.
 	Sent func()
 
+	// patience is how long the next handshake may take, if the last took too long.
+	patience time.Duration
 	// known is what the operator has been sent, or nil if it needs everything.
 	known     Hints
 	knownRoom room.Machine
@@ -129,14 +133,16 @@ func (s *Sender) call(ctx context.Context) error {
 	return err
 }
 
-// dial is patient. An operator that has just started meets every agent at once, and would never
-// finish a handshake if each were given up and begun again. For the same reason it then waits a random time.
+// dial is patient. An operator that has just started meets every agent at once, and would never finish a handshake
+// if each were given up and begun again. So a try that it has accepted and not answered makes the next wait far longer.
 func (s *Sender) dial(ctx context.Context) (*rpc.Line, error) {
-	began := time.Now()
-	dialling, cancel := context.WithTimeout(ctx, rpc.LineSilence)
+	began, patience := time.Now(), max(s.patience, rpc.LineSilence)
+	dialling, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	line, err := api.OpenLine.DialLine(dialling, s.Links, s.Operator, rpc.None{})
+	line, err := api.OpenLine.DialLine(dialling, rpc.Patient(s.Links, patience), s.Operator, rpc.None{})
+	s.patience = 0
 	if err != nil && time.Since(began) >= rpc.LineSilence {
+		s.patience = min(patienceFactor*patience, mostPatience)
 		select {
 		case <-time.After(rand.N(rpc.LineSilence / 2)):
 		case <-ctx.Done():

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"time"
 
 	"requorum/internal/wire/pki"
 )
@@ -24,6 +25,13 @@ func NewLinkClient(creds *pki.Credentials, server pki.Role) *http.Client {
 		TLSClientConfig: creds.Client(server), DialContext: dialler(creds, server),
 		TLSHandshakeTimeout: LineSilence, IdleConnTimeout: idleTimeout, MaxIdleConnsPerHost: 1,
 	}}
+}
+
+// Patient returns a copy of a client from NewLinkClient that waits so long for a handshake.
+func Patient(links *http.Client, handshake time.Duration) *http.Client {
+	transport := links.Transport.(*http.Transport).Clone()
+	transport.TLSHandshakeTimeout = handshake
+	return &http.Client{Transport: transport}
 }
 
 // Link makes the call with a client from NewLinkClient, and returns its connection, for a method served

@@ -29,6 +29,8 @@ type contact struct {
 	calling, called time.Time
 	// silent is since when its calls have failed. One that takes no floor is of no more use than that.
 	silent time.Time
+	// unfed is when the leader last failed to give it an offer that this replica was waiting for.
+	unfed time.Time
 	// risen is when its floor last changed.
 	risen time.Time
 	// admitted is the last of its restarts that an offer may end, if it is from revision admittedAt or later.
@@ -117,11 +119,11 @@ func (c *confirmation) call(ctx context.Context, calls *sync.WaitGroup, holder p
 				req.Admits = was.admitted
 			}
 		})
-		reply, err := c.hold(ctx, holder, agent, o, req)
-		if err == nil && reply.Blank() && reply.ID != "" && o.note != nil {
-			o, reply, err = c.admit(ctx, holder, agent, reply.ID)
-		} else if err == nil && reply.Restarted != "" && o.note != nil && o.heirs.Since == 0 { // which waits for no holder, and so delays no first set
-			o, reply, err = c.admit(ctx, holder, agent, reply.Restarted)
+		reply, has, err := c.holdSparingly(ctx, holder, agent, o, req)
+		if id := toAdmit(reply, o); err == nil && id != "" {
+			if o, reply, err = c.admit(ctx, holder, agent, id); err == nil {
+				has = o.last.Index
+			}
 		}
 		var news bool
 		c.holders.change(holder, func(now *contact) {
@@ -134,7 +136,7 @@ func (c *confirmation) call(ctx context.Context, calls *sync.WaitGroup, holder p
 				now.Holding, now.replied, now.turn, now.beat = reply, true, t, beat
 			}
 			if err == nil && o.history.Shared(reply.Floor) >= o.history.Revision && (o.note == nil || reply.Sealed <= o.history.Epoch()) {
-				now.silent, now.has = time.Time{}, o.last.Index
+				now.silent, now.has = time.Time{}, has
 			} else if now.silent.IsZero() {
 				now.silent = now.called
 			}
@@ -145,6 +147,20 @@ func (c *confirmation) call(ctx context.Context, calls *sync.WaitGroup, holder p
 			c.store.held.ask()
 		}
 	})
+}
+
+// toAdmit returns the ID to admit a holder by at once, if there is one. While there are no heirs, that waits for no
+// holder, and so delays no first set.
+func toAdmit(reply api.Holding, o *offer) string {
+	switch {
+	case o.note == nil:
+		return ""
+	case reply.Blank() && reply.ID != "":
+		return reply.ID
+	case o.heirs.Since == 0:
+		return reply.Restarted
+	}
+	return ""
 }
 
 // hold makes one call.

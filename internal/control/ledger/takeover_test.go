@@ -34,6 +34,9 @@ type site struct {
 	away    []atomic.Bool
 	holders []atomic.Pointer[holder.Holder]
 	store   string
+	// offered has the bytes of entries that each holder has been sent, and deafTo names an operator whose calls none takes.
+	offered []atomic.Int64
+	deafTo  atomic.Pointer[fleet.OperatorID]
 	// hearQuorum has the holders say that they have just heard from one.
 	hearQuorum atomic.Bool
 	// mostQuiet, if set, bounds how long they say to an operator that they have heard from none.
@@ -42,7 +45,7 @@ type site struct {
 
 func newSite(t *testing.T, operators, zones int) *site {
 	backups, dir := markedStore(t)
-	s := &site{bed: newBed(t, operators), away: make([]atomic.Bool, zones), holders: make([]atomic.Pointer[holder.Holder], zones), store: dir}
+	s := &site{bed: newBed(t, operators), away: make([]atomic.Bool, zones), holders: make([]atomic.Pointer[holder.Holder], zones), store: dir, offered: make([]atomic.Int64, zones)}
 	id, scheduler := s.configs[0].Credentials.Fleet, new(listed)
 	require.NoError(t, backups.CheckConditions(t.Context(), id))
 	for i := range zones {
@@ -51,11 +54,15 @@ func newSite(t *testing.T, operators, zones int) *site {
 		l, err := kernel.Listen(s.host + ":0")
 		require.NoError(t, err)
 		go rpc.Serve(t.Context(), l, s.credentials(pki.Agent, name), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { //nolint:errcheck // it ends with the test
-			if s.away[i].Load() {
+			if deaf := s.deafTo.Load(); s.away[i].Load() || deaf != nil && r.TLS.PeerCertificates[0].URIs[0].Path == "/"+string(*deaf) {
+				s.offered[i].Add(max(0, r.ContentLength-worthSparing))
 				panic(http.ErrAbortHandler)
 			}
 			h, mux := s.holders[i].Load(), http.NewServeMux()
-			api.HoldLedger.Handle(mux, h.Hold)
+			api.HoldLedger.Handle(mux, func(ctx context.Context, req api.HoldRequest) (api.Holding, error) {
+				s.offered[i].Add(int64(bytesOf(req.Batches)))
+				return h.Hold(ctx, req)
+			})
 			api.ClaimLedger.Handle(mux, func(ctx context.Context, req api.ClaimRequest) (api.Claimed, error) {
 				reply, err := h.Claim(ctx, req)
 				if s.hearQuorum.Load() {

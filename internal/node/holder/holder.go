@@ -19,8 +19,9 @@ import (
 
 // Holder answers only with what is on its disk. If that is full the old floor stands, which still answers a ledger that asks.
 type Holder struct {
-	file file
-	id   string
+	file  file
+	id    string
+	risen Revision
 
 	mu   sync.Mutex
 	kept place.Kept
@@ -58,7 +59,8 @@ func (h *Holder) Close() {
 func (h *Holder) ID() string { return h.id }
 
 // Hold implements api.HoldLedger.
-func (h *Holder) Hold(_ context.Context, req api.HoldRequest) (api.Holding, error) {
+func (h *Holder) Hold(ctx context.Context, req api.HoldRequest) (api.Holding, error) {
+	h.risen.Await(ctx, req.Awaits)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if next := h.kept.Take(req.Offer); req.History.Shared(next.Floor) > 0 && req.History.Epoch() >= next.Sealed {
@@ -69,7 +71,8 @@ func (h *Holder) Hold(_ context.Context, req api.HoldRequest) (api.Holding, erro
 			slog.Warn("can't save the ledger's floor", "err", err)
 		}
 	}
-	reply := api.Holding{Kept: h.kept}
+	h.risen.Set(h.kept.Floor.Revision)
+	reply := api.Holding{Kept: h.kept, Last: h.last}
 	reply.Note = nil
 	return reply, nil
 }

@@ -24,11 +24,19 @@ type HoldRequest struct {
 	Batches []place.Batch `json:"batches,omitzero"`
 	// Quorum says that the ledger has just shown one, so that nobody need take it over.
 	Quorum bool `json:"quorum,omitzero"`
+	// Awaits is a revision that another operator is about to offer. The holder answers once it has that, or after
+	// AwaitOffer. It is sent from the fleet's version 0.2 on.
+	Awaits int64 `json:"awaits,omitzero"`
 }
+
+// AwaitOffer is time enough for the ledger's leader to end one call to a busy holder, and make the next.
+const AwaitOffer = 100 * time.Millisecond
 
 // Holding is what the holder then has on its disk, without the note.
 type Holding struct {
 	place.Kept
+	// Last is the last entry that it has been given in its floor's epoch, since it started.
+	Last fleet.Index `json:"last,omitzero"`
 	// Shown is set by an operator. It has shown nobody a decision with a later revision.
 	Shown int64 `json:"shown,omitzero"`
 }

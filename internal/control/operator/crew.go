@@ -178,6 +178,7 @@ func (c *crew) hire(r *fleet.Cluster) {
 	work := func() {
 		w.run(c.ctx, reconcile.Start{})
 		w.recovered()
+		w.countGate(false)
 		c.mu.Lock()
 		delete(c.workers, name)
 		c.mu.Unlock()
@@ -189,10 +190,11 @@ func (c *crew) hire(r *fleet.Cluster) {
 	}
 	c.steady.Store(false) // sooner than the next review would
 	c.turns.noteHurry()
+	w.countGate(true)
 	now := time.Now()
 	c.turns.line.add(&ticket{Request: reconcile.NeedOf(r, true, true, now, now), resource: recovering, start: func(release func()) {
 		w.recovered = release
-		time.AfterFunc(recoveryTurn, release)
+		time.AfterFunc(recoveryTurn, func() { release(); w.countGate(false) })
 		go work()
 	}})
 }

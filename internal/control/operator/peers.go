@@ -66,7 +66,7 @@ func newPeers(o *Operator) *peers {
 
 func (p *peers) pulse(_ context.Context, missed []fleet.MachineID) (api.Pulse, error) {
 	unable := *p.unable.Load()
-	return api.Pulse{Able: unable == "", Unable: unable, Queues: p.o.queues.summary(), Heard: p.o.hints.judge.Vouch(missed, time.Now()), CutOff: p.o.hints.cutOffFrom(), View: p.o.hints.judge.View()}, nil
+	return api.Pulse{Able: unable == "", Unable: unable, Queues: p.o.queues.summary(), Heard: p.o.hints.judge.Vouch(missed, time.Now()), CutOff: p.o.hints.cutOffFrom(), Shut: p.o.crew.turns.shut.Load(), View: p.o.hints.judge.View()}, nil
 }
 
 func (p *peers) run(ctx context.Context) {
@@ -89,6 +89,7 @@ func (p *peers) run(ctx context.Context) {
 	unable := time.Now()
 	everyOr(ctx, detect.SweepEvery, p.o.listener.recount, func() {
 		p.dropFallen(ctx)
+		p.countShut()
 		if p.amiss() {
 			p.pace.rouse()
 		}
@@ -225,6 +226,17 @@ func (p *peers) queues() (all []map[string]api.Queue) {
 		all = append(all, last.Queues)
 	}
 	return all
+}
+
+// countShut adds up the other replicas' hot recoveries whose gates have yet to open.
+func (p *peers) countShut() {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	var n int64
+	for _, last := range p.pulses {
+		n += last.Shut
+	}
+	p.o.crew.turns.shutElsewhere.Store(n)
 }
 
 func (p *peers) rivals(resource string) (ranks []admission.Rank) {

@@ -151,6 +151,9 @@ func (w *worker) note(ctx context.Context, effect reconcile.Effect) bool {
 		}
 		if cmp.Or(e.Decision.Record, &e.Seen.Cluster).Phase == fleet.Open {
 			w.recovered() // or it can't be recovered hot
+			if e.Seen.Cluster.Phase == fleet.Open && w.stages.closed.IsZero() {
+				w.countGate(false) // no gate is about to open
+			}
 		}
 	case reconcile.Recorded:
 		w.recorded(ctx, e.Before, e.After)
@@ -196,6 +199,7 @@ func (w *worker) stepEnded(e reconcile.StepEnded) {
 		return
 	}
 	if e.Step.Renew {
+		w.countGate(false)
 		w.logStages(e.Record.Cluster)
 	}
 	w.log.Info("done", "step", e.Step.String(), "class", e.Step.Class, "waited", e.Waited, "took", e.Took)

@@ -26,6 +26,8 @@ type turns struct {
 	idle chan struct{}
 	// counts has the number of reconcilers of each standing.
 	counts [reconcile.Down + 1]atomic.Int64
+	// shut counts the hot recoveries whose gates have yet to open, and shutElsewhere those of the other replicas.
+	shut, shutElsewhere atomic.Int64
 	// lastHurry is when a cluster last took a step toward a hot recovery, or out of a stall.
 	lastHurry atomic.Pointer[time.Time]
 	hurried   chan struct{}
@@ -66,7 +68,10 @@ func (t *turns) holdRepairs(since time.Time) time.Duration {
 }
 
 func (t *turns) load() reconcile.Load {
-	return reconcile.Load{Down: t.counts[reconcile.Down].Load(), Degraded: t.counts[reconcile.Degraded].Load(), LastHurry: *t.lastHurry.Load()}
+	return reconcile.Load{
+		Down: t.counts[reconcile.Down].Load(), Degraded: t.counts[reconcile.Degraded].Load(),
+		Shut: t.shut.Load() + t.shutElsewhere.Load(), LastHurry: *t.lastHurry.Load(),
+	}
 }
 
 // claim is a place in a queue, and then the turn that it leads to. A nil one is a turn that has ended.

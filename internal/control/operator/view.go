@@ -30,7 +30,6 @@ func (v view) Paused(c *fleet.Cluster) bool               { return v.o.pauseOf(*
 func (v view) Lives(uid fleet.ClusterUID) bool            { return v.o.lives(uid) }
 func (v view) MirrorsDue(c *fleet.Cluster) bool           { return v.o.mirrorsDue(*c) }
 func (v view) AwaitsBase(c *fleet.Cluster) bool           { return v.o.backupTurns.awaitsBase(*c) }
-func (v view) Load() reconcile.Load                       { return v.o.crew.turns.load() }
 func (v view) Chores(c *fleet.Cluster) plan.Chores        { return v.o.crew.choresOf(*c) }
 func (v view) Floors(uid fleet.ClusterUID) fleet.Floors   { return v.o.hints.floorsOf(uid) }
 func (v view) Volume(id fleet.VolumeID) scheduling.Volume { return v.o.inventory.volume(id) }
@@ -46,4 +45,16 @@ func (v view) Sighting(on fleet.MachineID, id fleet.VolumeID) detect.Sighting {
 
 func (v view) TimeFor(id fleet.MachineID) (limit, forAgent time.Duration) {
 	return v.o.hints.timeFor(id)
+}
+
+// Load counts no gate of this cluster's own.
+func (v view) Load() reconcile.Load {
+	load := v.o.crew.turns.load()
+	if load.Shut == 0 {
+		return load
+	}
+	if w := v.o.crew.worker(v.name); w != nil && w.gateShut.Load() {
+		load.Shut--
+	}
+	return load
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -26,6 +27,8 @@ type worker struct {
 	inbox   inbox
 	// recovered ends its turn among the recoveries. It may be called again.
 	recovered func()
+	// gateShut is set while it counts among the hot recoveries whose gates have yet to open.
+	gateShut atomic.Bool
 	// show, if set, is given each effect after it has been performed.
 	show func(reconcile.Effect)
 
@@ -95,6 +98,16 @@ func (w *worker) step(ctx context.Context, event reconcile.Event) {
 		if w.show != nil {
 			w.show(effect)
 		}
+	}
+}
+
+// countGate counts the cluster's gate as shut or not. It may be called again.
+func (w *worker) countGate(shut bool) {
+	switch changed := w.gateShut.CompareAndSwap(!shut, shut); {
+	case changed && shut:
+		w.o.crew.turns.shut.Add(1)
+	case changed:
+		w.o.crew.turns.shut.Add(-1)
 	}
 }
 

@@ -158,8 +158,8 @@ func (r *Reconciler) takeLane(l lane, s *plan.Step) *job {
 }
 
 func (r *Reconciler) enqueue(j *job) {
-	if others := r.view.Load().Down - 1; j.step.Unawaited && j.resource == noResource && others > 0 {
-		r.after(&j.calls, min(time.Duration(others)*pollApart, CalmFor/4), func() { r.begin(j) }) // their first writes go first
+	if shut := r.view.Load().Shut; j.step.Unawaited && j.resource == noResource && shut > 0 {
+		r.letGatesOpen(j, r.now.Add(CalmFor/4+time.Duration(shut)*pollApart))
 		return
 	}
 	if j.resource == noResource {
@@ -169,6 +169,17 @@ func (r *Reconciler) enqueue(j *job) {
 	turn := call(r, &j.calls, 0, func(None, error) { r.begin(j) })
 	j.turn = turn.ID
 	r.emit(AwaitTurn{turn, j.resource, j.request})
+}
+
+// letGatesOpen begins a job once the fleet's other hot recoveries have opened their gates, since their first writes
+// go first. The limit is for those that are stuck, and grows with how many there were.
+func (r *Reconciler) letGatesOpen(j *job, limit time.Time) {
+	j.request.Queued = r.now
+	if r.view.Load().Shut == 0 || !r.now.Before(limit) {
+		r.begin(j)
+		return
+	}
+	r.after(&j.calls, min(max(pollApart, limit.Sub(r.now)/32), CalmFor/4), func() { r.letGatesOpen(j, limit) })
 }
 
 func (r *Reconciler) release(j *job) {

@@ -119,15 +119,28 @@ func TestTheStepsThatFollowAnotherNeedItsSuccessAndNoLook(t *testing.T) {
 }
 
 func TestAStepThatNoClientAwaitsLetsOtherRecoveriesEndFirst(t *testing.T) {
-	for down, atOnce := range map[int64]int{1: 1, 5000: 0} {
+	begun := func(shut int64) *rig {
 		g := stricken(t, func(g *rig) plan.Decision {
 			d := closes(g)
-			d.Steps[0].Unawaited, g.load.Down = true, down
+			d.Steps[0].Unawaited, g.load.Shut = true, shut
 			return d
 		})
 		g.store()
-		require.Len(t, take[Command](g), atOnce)
-		g.sleep(CalmFor / 2)
-		require.Len(t, take[Command](g), 1-atOnce)
+		return g
 	}
+	require.Len(t, take[Command](begun(0)), 1)
+
+	g := begun(300)
+	g.sleep(time.Second)
+	g.load.Shut = 1
+	g.sleep(time.Second)
+	require.Empty(t, take[Command](g), "one gate of the storm's is still shut")
+	g.load.Shut = 0
+	g.sleep(CalmFor / 4)
+	require.Len(t, take[Command](g), 1)
+
+	g = begun(1)
+	require.Empty(t, take[Command](g))
+	g.sleep(CalmFor / 2)
+	require.Len(t, take[Command](g), 1, "one recovery that is stuck holds it up only briefly")
 }

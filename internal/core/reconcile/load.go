@@ -20,6 +20,8 @@ const (
 type Load struct {
 	// Down and Degraded count the reconcilers of that Standing.
 	Down, Degraded int64
+	// Shut counts the hot recoveries, at every operator, whose gates have yet to open.
+	Shut int64
 	// LastHurry is when any of them last gave a Hurry.
 	LastHurry time.Time
 }

@@ -162,7 +162,8 @@ func (o *operator) relocation(c fleet.Cluster) *plan.Relocation {
 }
 
 func (o *operator) Load() reconcile.Load {
-	return reconcile.Load{Down: map[bool]int64{true: stormSize}[o.w.mix.stormy], LastHurry: o.lastHurry}
+	down := map[bool]int64{true: stormSize}[o.w.mix.stormy]
+	return reconcile.Load{Down: down, Shut: min(down, 1), LastHurry: o.lastHurry}
 }
 
 func (o *operator) Surround(seen *plan.Observation) {

@@ -35,6 +35,8 @@ type Pulse struct {
 	Heard map[fleet.MachineID]time.Duration `json:"heard,omitempty"`
 	// CutOff counts the live machines that it can't reach.
 	CutOff int `json:"cutOff,omitempty"`
+	// Shut counts its hot recoveries whose gates have yet to open.
+	Shut int64 `json:"shut,omitzero"`
 	// View is how well it hears each place.
 	View detect.View `json:"view,omitzero"`
 }

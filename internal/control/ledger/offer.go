@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"sync"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -16,6 +15,7 @@ import (
 	"requorum/internal/core/mirror"
 	"requorum/internal/core/place"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/wire/longlock"
 	"requorum/internal/wire/saves"
 )
 
@@ -70,7 +70,7 @@ func (p packer) readBatch(b place.Batch) (pieces []mirror.Save) {
 
 // offers has one run's latest. Each entry is packed once, for all holders.
 type offers struct {
-	mu     sync.Mutex
+	mu     longlock.Mutex
 	latest offer
 	bytes  int
 }

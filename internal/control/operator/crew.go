@@ -108,7 +108,6 @@ func (c *crew) nudgeAll() {
 }
 
 func (c *crew) run(ctx context.Context) {
-	go c.turns.spaceCollections(ctx)
 	go func() {
 		var next time.Time
 		every(ctx, reviewEvery, func() {

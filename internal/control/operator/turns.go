@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,11 +29,10 @@ type turns struct {
 	shut, shutElsewhere atomic.Int64
 	// lastHurry is when a cluster last took a step toward a hot recovery, or out of a stall.
 	lastHurry atomic.Pointer[time.Time]
-	hurried   chan struct{}
 }
 
 func newTurns() *turns {
-	t := &turns{line: newQueues(nil, false), idle: make(chan struct{}, idleLooks), hurried: make(chan struct{}, 1)}
+	t := &turns{line: newQueues(nil, false), idle: make(chan struct{}, idleLooks)}
 	t.lastHurry.Store(new(time.Time))
 	return t
 }
@@ -49,17 +47,7 @@ func (t *turns) backlog() bool {
 	return false
 }
 
-func (t *turns) noteHurry() {
-	t.lastHurry.Store(new(time.Now()))
-	notify(t.hurried)
-}
-
-// yield returns when repairs would go on.
-func (t *turns) yield(ctx context.Context) {
-	for since := time.Now(); t.holdRepairs(since) > 0 && ctx.Err() == nil; {
-		time.Sleep(reconcile.CalmFor / 5)
-	}
-}
+func (t *turns) noteHurry() { t.lastHurry.Store(new(time.Now())) }
 
 func (t *turns) hurrying() bool { return t.holdRepairs(time.Now()) > 0 }
 

@@ -80,9 +80,9 @@ func (o *Operator) mendArchives(ctx context.Context) {
 			if o.Backups.URL == "" || r.Deleting || o.peers.owner(r.Spec.Name) != o.id {
 				continue
 			}
-			c, work, s := r.Cluster, o.mendings.of(r.UID), o.hints.survey(r.Cluster)
+			c, work, s := r.Cluster, o.mendings.of(r.UID), o.hints.archiveSurvey(&r.Cluster)
 			work.hear(s)
-			due := work.unlisted || c.Settled() && o.archiving(&c).Lags(&c) && hasSpares(c) || len(o.unasked(&c, work)) > 0
+			due := work.unlisted || hasSpares(c) && c.Settled() && o.archiving(&c).Lags(&c) || len(o.unasked(&c, work)) > 0
 			mayReturn := len(work.gaps) > 0 && (!c.Settled() || hasSpares(c)) // a copy that is away may have the rest
 			wanted[c.UID] = work.running || due || s.ArchiveGap || mayReturn
 			if work.running || !wanted[c.UID] {

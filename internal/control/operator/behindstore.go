@@ -37,7 +37,7 @@ func (o *Operator) compareWithStore(ctx context.Context) {
 		var due []fleet.ClusterName
 		late := map[fleet.ClusterUID]time.Time{}
 		for r := range o.store.Each {
-			if !o.crew.mayWork(r.Cluster) || !r.BehindStore() && !o.hints.survey(r.Cluster).Unarchived {
+			if !r.BehindStore() && !o.hints.archiveSurvey(&r.Cluster).Unarchived || !o.crew.mayWork(r.Cluster) {
 				continue
 			}
 			if late[r.UID] = compared[r.UID]; time.Since(late[r.UID]) > storeCheckAgain {

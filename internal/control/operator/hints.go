@@ -28,6 +28,8 @@ type hints struct {
 	archived archiveEnds
 	// withExits has the report of each machine on which a member has ever exited, by its ID. They are few.
 	withExits sync.Map
+	// everUnarchived has the name of each cluster whose archive has ever been reported late or broken.
+	everUnarchived sync.Map
 	// probes counts those under way.
 	probes atomic.Int64
 
@@ -160,6 +162,9 @@ func (h *hints) update(m *report, r api.Report) (changed []fleet.VolumeID) {
 		news := was == nil || detect.Gist(was.VolumeHint) != detect.Gist(v)
 		if v.Exited {
 			h.withExits.Store(m.id, m)
+		}
+		if news && (v.Unarchived || v.ArchiveGap) {
+			h.everUnarchived.Store(v.Volume.Cluster(), true)
 		}
 		if was != nil && was.Leads && v.Exited {
 			go h.o.listener.tellOfExit(h.o.crew.ctx, v.Volume.Cluster())

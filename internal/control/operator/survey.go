@@ -38,3 +38,12 @@ func (h *hints) sightAt(now time.Time) detect.Sight {
 func (h *hints) survey(c fleet.Cluster) detect.Survey {
 	return detect.SurveyOf(c, h.sightAt(time.Now()))
 }
+
+// archiveSurvey is survey for a caller that wants only Unarchived and ArchiveGap, and what goes with them. It costs
+// nothing for a cluster that has never reported either, so the whole fleet can be gone through every second.
+func (h *hints) archiveSurvey(c *fleet.Cluster) detect.Survey {
+	if _, ever := h.everUnarchived.Load(c.Spec.Name); !ever {
+		return detect.Survey{}
+	}
+	return h.survey(*c)
+}

@@ -39,7 +39,7 @@ func (s *site) awaitReady(ctx context.Context, o Options, m *model) error {
 	var healthy, working, unmirrored int
 	for name, address := range s.peers {
 		if !await(ctx, o.Patience, func() bool {
-			time.Sleep(time.Duration(o.Clusters) * askApart)
+			time.Sleep(startAskFactor * time.Duration(o.Clusters) * askApart)
 			view := overview(ctx, client, address)
 			healthy, working = api.Count(view.Clusters).Healthy, len(view.Operators)
 			unmirrored = len(slices.DeleteFunc(view.Clusters, func(c message.Summary) bool { return !c.MirrorsDue }))

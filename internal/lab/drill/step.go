@@ -164,12 +164,15 @@ func (d *Drill) account(ctx context.Context, s Step) error {
 	if err := sleep(ctx, s.At-outsideMargin-d.now()); err != nil {
 		return err
 	}
-	running, err := d.running(ctx)
-	if err != nil {
-		return err
-	}
-	if d.now() > s.At && (s.Do == Kill || s.Do == Pause) {
-		return errors.New("the members could not be listed before the fault was due")
+	// Other steps have no victims, and no operator may be there to ask before one that ends a power cut.
+	running := d.original
+	if s.Do == Kill || s.Do == Pause {
+		var err error
+		if running, err = d.running(ctx); err != nil {
+			return err
+		} else if d.now() > s.At {
+			return errors.New("the members could not be listed before the fault was due")
+		}
 	}
 	d.meter.begin(ctx, d.Fleet, running)
 	if err := sleep(ctx, s.At-d.now()); err != nil {

@@ -123,12 +123,17 @@ func (s snapshot) writeProved(w io.Writer, prove func(context.Context, *boltfile
 	f.OnPage = func(id uint64, page []byte) {
 		proved[id] = crc32.Checksum(page, castagnoli)
 		out.behind.Add(f.PageSize)
+		out.proofAt.Store(int64(id) * f.PageSize)
 		for out.behind.Load() > proofLead && ctx.Err() == nil {
 			time.Sleep(proofRest)
 		}
 	}
 	proofEnded := make(chan struct{})
-	group.Go(func() error { defer close(proofEnded); return prove(ctx, f) })
+	group.Go(func() error {
+		defer close(proofEnded)
+		defer out.proofAt.Store(s.Size())
+		return prove(ctx, f)
+	})
 	group.Go(func() error {
 		rest := io.NewSectionReader(s.pages, int64(len(s.meta)), s.Size())
 		if _, err := io.CopyN(out, io.MultiReader(bytes.NewReader(s.meta), rest), s.Size()); err != nil {
@@ -150,7 +155,8 @@ func (s snapshot) writeProved(w io.Writer, prove func(context.Context, *boltfile
 	return out.free + int64(n), err
 }
 
-// The proof keeps within proofLead of what is sent. Left alone it would take all of the disk's speed, and its pages would be read twice.
+// The proof and the stream both go through the file in its order, and keep within proofLead of each other. If either ran
+// far ahead, a short page cache would have dropped its pages by the time that the other came to them.
 const proofLead, proofRest = 16 << 20, 10 * time.Millisecond
 
 // dripEvery is well within the 5 s after which a peer drops a silent connection. A page lasts for over an hour.
@@ -164,9 +170,14 @@ type holder struct {
 	held                  []byte
 	// behind is how many more bytes have been proved than taken.
 	behind atomic.Int64
+	// proofAt is the place in the file that the proof has come to.
+	proofAt atomic.Int64
 }
 
 func (h *holder) Write(p []byte) (int, error) {
+	for began := time.Now(); h.taken > h.proofAt.Load()+proofLead && time.Since(began) < dripEvery; {
+		time.Sleep(proofRest)
+	}
 	h.behind.Add(-int64(len(p)))
 	pass := min(max(h.free-h.taken, 0), int64(len(p)))
 	for rest := p; len(rest) > 0; {

@@ -44,6 +44,14 @@ func TestASnapshotIsNotSilentWhileItsProofLasts(t *testing.T) {
 	}
 }
 
+func TestASnapshotDoesNotRunFarAheadOfItsProof(t *testing.T) {
+	h := &holder{w: io.Discard, pageSize: pageBytes, sums: make([]uint32, 2*proofLead/pageBytes), taken: proofLead + 1}
+	began := time.Now()
+	_, err := h.Write([]byte("ahead"))
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(began), dripEvery, "it goes on only so that its receiver hears something")
+}
+
 func TestNoProofIsSoSlowThatTheLastByteLeavesBeforeIt(t *testing.T) {
 	var out bytes.Buffer
 	h := &holder{w: &out, held: []byte("page")}

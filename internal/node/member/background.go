@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// In bytes a second, work that can wait reads the disk at quietRate at most, which is under a cloud disk's cap.
+	// In bytes a second, all of a machine's work that can wait reads the disk at quietRate at most, which is under a cloud disk's cap.
 	// It goes at besideCopyRate, even from memory, while its machine sends or receives a copy.
 	quietRate, besideCopyRate = 110 << 20, 8 << 20
 	// A read counts as leastRead bytes or more, which keeps such work to 2,400 of a cloud disk's 3,000 requests a second.
@@ -21,14 +21,17 @@ const (
 // background paces one pass over the database that no client waits for.
 type background struct {
 	turns string
+	share *turns.Share
 	// passed counts the bytes since the last rest. counted is what the process had read from disks by then.
 	passed, counted, unpaid int64
 	rested                  time.Time
 }
 
 func (m *member) background() *background {
-	return &background{turns: m.turnsDir(), counted: bytesRead(), rested: time.Now()}
+	return &background{turns: m.turnsDir(), share: m.newShare(), counted: bytesRead(), rested: time.Now()}
 }
+
+func (m *member) newShare() *turns.Share { return &turns.Share{Dir: m.turnsDir()} }
 
 func bytesRead() int64 {
 	var used unix.Rusage
@@ -58,7 +61,10 @@ func (b *background) read(bytes int) {
 
 // rest waits until the bytes that have passed are due. fromDisk are those of them that were not in memory.
 func (b *background) rest(fromDisk int64) {
-	due := time.Duration(fromDisk) * time.Second / quietRate
+	var due time.Duration
+	if fromDisk > 0 {
+		due = time.Duration(fromDisk*int64(b.share.Workers())) * time.Second / quietRate
+	}
 	if b.turns != "" && turns.AnyTaken(b.turns) {
 		due = time.Duration(b.passed) * time.Second / besideCopyRate
 	}

@@ -221,6 +221,7 @@ func (m *member) boot(ctx context.Context) error {
 	}
 	config.Logger = m.node.orphans.Listen(config.Logger)
 	m.node.sums = &sums.Guard{Fail: m.giveUp, Admit: m.admitSnapshot, Cramped: m.cramped}
+	m.node.sums.Workers = m.newShare().Workers
 	if m.node.EtcdServer, err = m.node.sums.NewServer(config); err != nil {
 		return fmt.Errorf("booting etcd: %w", err)
 	}

@@ -30,6 +30,8 @@ type Backend struct {
 	cramped func(bytes int64) bool
 	// inUse, if set, returns the backend that its server has by now.
 	inUse func() *Backend
+	// workers, if set, is as in Guard. Without it, a compaction takes no rests.
+	workers func() int
 	// closing guards closed, which is set once bbolt's database is to be closed for good.
 	closing sync.RWMutex
 	closed  bool

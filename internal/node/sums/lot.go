@@ -23,6 +23,8 @@ const (
 	stepBytes, stepRows, stepPlaces = 4 << 20, 1000, 24
 	// bbolt merges a leaf that is left with one row into the leaf before. Reading the rowsBefore a deleted one brings that in.
 	rowsBefore = 2
+	// longestRest keeps a compaction among the workers that others count.
+	longestRest = time.Second
 	// crampedRest is how often a compaction that waits for room looks again.
 	crampedRest = 100 * time.Millisecond
 )
@@ -74,11 +76,16 @@ func (b *Backend) DeleteRows(ctx context.Context, keys [][]byte, stepped func(ro
 		}
 		b.batch.Unlock() // which commits
 		stepped(len(step), time.Since(locked))
-		// A server's clients get half of the time, and so a disk that is capped never reaches its cap for this.
-		if b.inUse != nil && len(keys) > 0 {
-			time.Sleep(time.Since(began))
+		if b.workers != nil && len(keys) > 0 {
+			time.Sleep(restAfter(time.Since(began), b.workers()))
 		}
 	}
+}
+
+// restAfter leaves the disk to clients for half of the time, and divides the rest among the workers. It is
+// bounded, since a step that a stalled disk has held up says nothing of the work's cost.
+func restAfter(step time.Duration, workers int) time.Duration {
+	return min(step*time.Duration(2*workers-1), longestRest)
 }
 
 // readStep brings the next step's pages into memory. It returns that step's whole keys, and the keys that are left.

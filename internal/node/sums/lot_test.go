@@ -93,6 +93,19 @@ func TestACompactionReadsOnlyAroundWhatItDeletesAndNotUnderTheLock(t *testing.T)
 	require.Len(t, left, keys-keys/every+1)
 }
 
+func TestACompactionRestsLongerBesideOtherWork(t *testing.T) {
+	s := halfDeleted(t, newPath(t), 40)
+	defer s.close()
+	var asked atomic.Int64
+	s.backend.(*Backend).workers = func() int { asked.Add(1); return 1 }
+	<-s.compact(s.Rev())
+	require.Positive(t, asked.Load())
+	const step = 10 * time.Millisecond
+	for _, workers := range []int{1, 2, 17} {
+		require.Equal(t, (step+restAfter(step, workers))/2, step*time.Duration(workers), "together they use half of the time")
+	}
+}
+
 func TestACompactionOnAShortDiskWaitsForAnOpenSnapshot(t *testing.T) {
 	s := halfDeleted(t, newPath(t), 10)
 	defer s.close()

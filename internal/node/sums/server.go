@@ -23,6 +23,8 @@ import (
 type Guard struct {
 	// Fail is as for Wrap.
 	Fail func(error)
+	// Workers, if set, is called between the steps of a compaction, and returns how many such jobs share the disk.
+	Workers func() int
 	// Admit, if set, may refuse a sound snapshot from the leader.
 	Admit func(*Table) error
 	// Cramped, if set, reports whether the disk can't spare so many bytes.
@@ -109,6 +111,7 @@ func (g *Guard) wrap(raw backend.Backend, p *proof) *Backend {
 	b := Wrap(raw, p.table, g.Fail)
 	b.applying = etcdhooks.ConsistentIndex(g.server).ConsistentIndex
 	b.inUse, b.cramped = g.Backend, g.Cramped
+	b.workers = g.Workers
 	b.holdInstalls = func() (func(), bool) {
 		g.receiving.Lock()
 		return g.receiving.Unlock, g.awaited > fleet.Index(b.applying())

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/sums"
+	"requorum/internal/wire/api"
 )
 
 // coldCopies is set in the environment of a member that takes its database not to be in memory.
@@ -24,7 +25,14 @@ func init() {
 	}
 }
 
-func TestAJoinerServesACopyThatCameInTheFilesOrder(t *testing.T) {
+func TestAColdCopyComesInTheFilesOrderOnlyIfTheFleetsVersionAllows(t *testing.T) {
+	t.Parallel()
+	for _, anyOrder := range []bool{false, true} {
+		t.Run(fmt.Sprint(anyOrder), func(t *testing.T) { testAColdCopy(t, anyOrder) })
+	}
+}
+
+func testAColdCopy(t *testing.T, anyOrder bool) {
 	t.Parallel()
 	c := newCluster(t)
 	source := c.create(fleet.AsSource).runWith(coldCopies)
@@ -49,11 +57,12 @@ func TestAJoinerServesACopyThatCameInTheFilesOrder(t *testing.T) {
 	cmd := joiner.command()
 	cmd.Stderr = log
 	joiner.launch(cmd).await(func(s message.MemberState) bool { return s.Booted })
-	require.NoError(t, joiner.fill(false, source))
+	fill := message.FillRequest{Identity: joiner.Identity, Sources: []fleet.Peer{{ID: source.Identity.Member, URLs: []string{source.Address.PeerURL()}}}, AnyOrder: anyOrder}
+	require.NoError(t, errOf(api.Fill.Call(c.context(), c.operator, joiner.Address.Control, fill)))
 	serve(time.Hour, source.join(joiner))
 	logged, err := os.ReadFile(log.Name())
 	require.NoError(t, err)
-	require.Contains(t, string(logged), "indexedMeanwhile=true inFileOrder=true")
+	require.Contains(t, string(logged), fmt.Sprint("indexedMeanwhile=true inFileOrder=", anyOrder))
 	for _, revision := range []int64{middle - 20, middle} {
 		var both []string
 		for _, p := range []*process{source, joiner} {

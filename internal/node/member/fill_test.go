@@ -25,7 +25,7 @@ import (
 )
 
 func (p *process) fill(urgent bool, sources ...*process) error {
-	req := message.FillRequest{Identity: p.Identity, Urgent: urgent, AnyOrder: true}
+	req := message.FillRequest{Identity: p.Identity, Urgent: urgent}
 	for _, s := range sources {
 		req.Sources = append(req.Sources, fleet.Peer{ID: s.Identity.Member, URLs: []string{s.Address.PeerURL()}})
 	}

@@ -240,7 +240,7 @@ func (t *batchTx) Unlock() {
 }
 
 func (t *batchTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
-	t.sweeping.note(bucket, end)
+	t.sweeping.note(bucket, key, end, limit)
 	if t.sweeping == 0 || !isKeys(bucket) {
 		return t.writer.UnsafeRange(bucket, key, end, limit)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
 // halfDeleted has large values, of which every other is deleted.
@@ -91,6 +92,16 @@ func TestACompactionReadsOnlyAroundWhatItDeletesAndNotUnderTheLock(t *testing.T)
 	require.NoError(t, err)
 	_, left := table.Rows(table.Heading().End)
 	require.Len(t, left, keys-keys/every+1)
+}
+
+func TestARangeBetweenBareRevisionsIsNoCompactions(t *testing.T) {
+	s := summed(t, newPath(t)).fill(3, 10)
+	defer s.close()
+	s.write(func(tx backend.BatchTx) {
+		_, values := tx.UnsafeRange(schema.Key, revisionBytes(2)[:8], revisionBytes(9)[:8], 0)
+		require.Len(t, values, 3)
+		require.NotEmpty(t, values[0])
+	})
 }
 
 func TestACompactionRestsLongerBesideOtherWork(t *testing.T) {

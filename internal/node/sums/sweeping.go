@@ -9,9 +9,10 @@ import (
 // sweeping is the revision of the compaction that holds a batch's lock, or 0.
 type sweeping fleet.Revision
 
-// note is given each range that the batch reads. Only a compaction's bound stops after the revision.
-func (s *sweeping) note(bucket backend.Bucket, end []byte) {
-	if isKeys(bucket) && len(end) == 8 {
+// note is given each range that the batch reads. Only a compaction's has a limit, begins at a row's whole
+// key, and ends at a bare revision. A range of that shape is given no values, so no other caller may ask for one.
+func (s *sweeping) note(bucket backend.Bucket, key, end []byte, limit int64) {
+	if isKeys(bucket) && limit > 0 && len(key) > 8 && len(end) == 8 {
 		*s = sweeping(place(end).revision - 1)
 	}
 }
@@ -45,7 +46,7 @@ func (t *unsummedTx) Unlock() {
 }
 
 func (t *unsummedTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
-	t.sweeping.note(bucket, end)
+	t.sweeping.note(bucket, key, end, limit)
 	return t.BatchTx.UnsafeRange(bucket, key, end, limit)
 }
 

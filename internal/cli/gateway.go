@@ -7,11 +7,13 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/node/threads"
 	"requorum/internal/platform/gateway"
 	"requorum/internal/platform/hosts"
@@ -21,7 +23,7 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-func init() { register(gatewayCommand, holdPortsCommand) }
+func init() { register(gatewayCommand, carryCommand, holdPortsCommand) }
 
 func gatewayCommand(*globals) *cobra.Command {
 	cfg := gateway.Config{Answered: threads.NoteMessage}
@@ -57,7 +59,37 @@ func gatewayCommand(*globals) *cobra.Command {
 // gatewayGCPercent keeps a storm of routes from doubling a gateway's memory. Passing bytes on makes no garbage.
 const gatewayGCPercent = 50
 
-func serveGateway(ctx context.Context, site hosts.Site, part hosts.Part, creds *pki.Credentials) error {
+const carry = "carry-clients"
+
+// serveGateway minds the process that does the gateway's work. That runs this same program, even if another has been installed since.
+func serveGateway(ctx context.Context, site hosts.Site, output string) error {
+	return gateway.Mind(ctx, func() *exec.Cmd {
+		return &exec.Cmd{Path: "/proc/self/exe", Args: []string{os.Args[0], carry, string(site), "-o", output}, Stdout: os.Stdout, Stderr: os.Stderr}
+	}, threads.Start)
+}
+
+func carryCommand(*globals) *cobra.Command {
+	return &cobra.Command{
+		Use: carry + " DIR", Short: "Do the work of the gateway that `requorum serve` runs", Args: cobra.ExactArgs(1), Hidden: true,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0) // or else ps calls it exe
+			site := hosts.Site(args[0])
+			part, err := site.Read()
+			if err != nil {
+				return err
+			} else if part.Gateway == nil {
+				return fleet.Refuse(fleet.Invalid, "%s is not a gateway's directory", site)
+			}
+			creds, err := pki.Load(site.Credentials())
+			if err != nil {
+				return err
+			}
+			return carryClients(cmd.Context(), site, part, creds)
+		},
+	}
+}
+
+func carryClients(ctx context.Context, site hosts.Site, part hosts.Part, creds *pki.Credentials) error {
 	fitCores(ctx)
 	debug.SetGCPercent(gatewayGCPercent)
 	// It turns clients away before their connections would get it killed.
@@ -75,10 +107,8 @@ func serveGateway(ctx context.Context, site hosts.Site, part hosts.Part, creds *
 	if port := part.Gateway.SharedPort; port != 0 {
 		cfg.Shared = net.JoinHostPort(part.Gateway.Bind, fmt.Sprint(port))
 	}
-	if os.Getpid() != 1 { // nothing outlives the first process of a container
-		cfg.Handover = &gateway.Handover{Dir: string(site), Holder: portHolder}
-	}
-	return gateway.Run(ctx, cfg)
+	cfg.Handover = &gateway.Handover{Dir: string(site), Holder: portHolder}
+	return gateway.Carry(ctx, cfg)
 }
 
 const holdPorts = "hold-ports"

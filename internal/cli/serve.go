@@ -57,7 +57,7 @@ func serveCommand(g *globals) *cobra.Command {
 			if len(flags) > 0 {
 				return fleet.Refuse(fleet.Invalid, "a gateway takes no flags")
 			}
-			return serveGateway(ctx, site, part, creds)
+			return serveGateway(ctx, site, g.output)
 		},
 	}
 }

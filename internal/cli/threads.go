@@ -17,7 +17,7 @@ func slowMonitor(args []string) {
 		part, _ = hosts.Site(args[1]).Read() // the command says what is wrong
 	}
 	switch {
-	case args[0] == "gateway", part.Gateway != nil:
+	case args[0] == "gateway": // on a real platform, its minder starts it so
 		threads.Restart(threads.SeldomBlocks)
 	case args[0] == "operator", part.Operator != nil:
 		threads.Restart(threads.SometimesBlocks)

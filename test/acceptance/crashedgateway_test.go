@@ -3,13 +3,11 @@ package acceptance
 import (
 	"net"
 	"net/url"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
 	"requorum/internal/wire/access"
 )
 
@@ -24,11 +22,9 @@ func TestAGatewaysPortsOutliveItsCrash(t *testing.T) {
 	u.put(u.etcd(), "before")
 
 	crash()
-	conn, result := net.Dial("tcp", endpoint.Host)
-	if result == nil {
-		require.NoError(t, conn.Close())
-	}
-	known.Bug{Name: "a-crashed-gateway-refuses-connections", Symptom: syscall.ECONNREFUSED.Error()}.Always(t, result)
+	conn, err := net.Dial("tcp", endpoint.Host)
+	require.NoError(t, err)
+	require.NoError(t, conn.Close())
 	u.serve(gateway)
 	u.put(u.etcd(), "after")
 }

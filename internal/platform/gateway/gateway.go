@@ -4,6 +4,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -72,7 +73,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 func (g *gateway) run(ctx context.Context) {
 	if g.Handover != nil {
-		g.ports.inherited = g.Handover.take()
+		g.ports.inherit(g.Handover.take())
 	}
 	go g.keepTime()
 	var version uint64
@@ -86,7 +87,13 @@ func (g *gateway) run(ctx context.Context) {
 			pause = retryAfter
 		}
 	}
-	g.ports.close(g.Handover)
+	var give func(map[string]*net.TCPListener) error
+	if orphan, is := errors.AsType[succeeded](context.Cause(ctx)); is {
+		give = orphan.give
+	} else if g.Handover != nil {
+		give = g.Handover.give
+	}
+	g.ports.close(give)
 	g.seeClientsOff(g.life)
 }
 

@@ -21,9 +21,10 @@ import (
 const asHolder = "as-holder"
 
 func TestMain(m *testing.M) {
-	if os.Args[len(os.Args)-1] != asHolder {
+	parts := map[string]func() error{asHolder: HoldPorts, asMinder: runMinder, asCarrier: runCarrier}
+	if part := parts[os.Args[len(os.Args)-1]]; part == nil {
 		m.Run()
-	} else if HoldPorts() != nil {
+	} else if part() != nil {
 		os.Exit(1)
 	}
 }

@@ -44,10 +44,12 @@ func (h *Handover) meet(do func(*net.UnixAddr) error) error {
 }
 
 // take returns the ports that are held for this gateway, if any are.
-func (h *Handover) take() (held map[string]*net.TCPListener) {
+func (h *Handover) take() map[string]*net.TCPListener {
+	held := map[string]*net.TCPListener{}
 	err := h.meet(func(at *net.UnixAddr) error {
 		holder, err := net.DialUnix(at.Net, nil, at)
 		if err == nil {
+			defer holder.Close()
 			held, err = receivePorts(holder)
 		}
 		return err
@@ -82,6 +84,40 @@ func (h *Handover) give(listeners map[string]*net.TCPListener) error {
 	})
 }
 
+// awaitNext waits as a holder would, and returns the next gateway's call for the ports. It is nil if none comes.
+func (h *Handover) awaitNext() (next *net.UnixConn) {
+	err := h.meet(func(at *net.UnixAddr) error {
+		file, err := openMeeting(at)
+		if err != nil {
+			return err
+		}
+		meeting, err := meetingIn(file)
+		if err != nil {
+			return err
+		}
+		defer meeting.Close()
+		next, err = meeting.AcceptUnix()
+		return err
+	})
+	if err != nil {
+		slog.Warn("no other gateway has started, so the ports are closed", "error", err)
+	}
+	return next
+}
+
+// meetingIn closes the file. The meeting lasts for holdPortsFor.
+func meetingIn(file *os.File) (*net.UnixListener, error) {
+	defer file.Close()
+	listener, err := net.FileListener(file)
+	meeting, ok := listener.(*net.UnixListener)
+	if !ok {
+		return nil, errors.Join(errNotByHand, err)
+	}
+	return meeting, meeting.SetDeadline(time.Now().Add(holdPortsFor))
+}
+
+var errNotByHand = errors.New("only a gateway starts this command")
+
 func openMeeting(at *net.UnixAddr) (*os.File, error) {
 	_ = os.Remove(at.Name) // there is none at the first stop
 	listener, err := net.ListenUnix(at.Net, at)
@@ -99,17 +135,16 @@ func openMeeting(at *net.UnixAddr) (*os.File, error) {
 // HoldPorts is the whole life of a holder, whose standard input is the meeting. It takes the ports from
 // its first caller, and gives them to the second.
 func HoldPorts() error {
-	listener, err := net.FileListener(os.Stdin)
-	meeting, ok := listener.(*net.UnixListener)
-	if !ok {
-		return errors.Join(errors.New("only a gateway starts this command"), err)
+	meeting, err := meetingIn(os.Stdin)
+	if err != nil {
+		return err
 	}
 	defer meeting.Close()
-	_ = meeting.SetDeadline(time.Now().Add(holdPortsFor)) // it is open
 	last, err := meeting.AcceptUnix()
 	if err != nil {
 		return err
 	}
+	defer last.Close()
 	held, err := receivePorts(last)
 	if err != nil {
 		return err
@@ -126,22 +161,25 @@ func sendPorts(to *net.UnixConn, listeners map[string]*net.TCPListener) error {
 	defer to.Close()
 	_ = to.SetDeadline(time.Now().Add(passWait)) // it is open
 	for address, listener := range listeners {
-		socket, err := listener.SyscallConn()
-		if err != nil {
-			return err
-		}
-		var failed error
-		err = socket.Control(func(fd uintptr) { _, _, failed = to.WriteMsgUnix([]byte(address), unix.UnixRights(int(fd)), nil) })
-		if err := errors.Join(err, failed); err != nil {
+		if err := sendPort(to, address, listener); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// receivePorts returns what it has got even if it fails, and closes the connection.
+func sendPort(to *net.UnixConn, address string, listener *net.TCPListener) error {
+	socket, err := listener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var failed error
+	err = socket.Control(func(fd uintptr) { _, _, failed = to.WriteMsgUnix([]byte(address), unix.UnixRights(int(fd)), nil) })
+	return errors.Join(err, failed)
+}
+
+// receivePorts returns what it has got even if it fails.
 func receivePorts(from *net.UnixConn) (map[string]*net.TCPListener, error) {
-	defer from.Close()
 	_ = from.SetDeadline(time.Now().Add(passWait)) // it is open
 	listeners := map[string]*net.TCPListener{}
 	for address, rights := make([]byte, maxAddressBytes), make([]byte, unix.CmsgSpace(4)); ; {
@@ -161,16 +199,24 @@ func receivePorts(from *net.UnixConn) (map[string]*net.TCPListener, error) {
 
 var errNoPort = errors.New("a message has no listening socket")
 
-func listenerIn(rights []byte) (*net.TCPListener, error) {
+func descriptorIn(rights []byte) (int, error) {
 	messages, err := unix.ParseSocketControlMessage(rights)
 	if len(messages) != 1 {
-		return nil, errors.Join(errNoPort, err)
+		return 0, errors.Join(errNoPort, err)
 	}
 	fds, err := unix.ParseUnixRights(&messages[0])
 	if len(fds) != 1 {
-		return nil, errors.Join(errNoPort, err)
+		return 0, errors.Join(errNoPort, err)
 	}
-	file := os.NewFile(uintptr(fds[0]), "port")
+	return fds[0], nil
+}
+
+func listenerIn(rights []byte) (*net.TCPListener, error) {
+	fd, err := descriptorIn(rights)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(fd), "port")
 	defer file.Close()
 	listener, err := net.FileListener(file)
 	if port, ok := listener.(*net.TCPListener); ok {

@@ -36,14 +36,41 @@ type ports struct {
 	// inherited are the last gateway's, until the first routes show which are still wanted.
 	listening, inherited map[string]*net.TCPListener
 	wanted               map[string]handler
-	retry                *time.Timer
-	complaints           rate.Sometimes
+	// version rises whenever the ports that are open may have changed.
+	version    int
+	retry      *time.Timer
+	complaints rate.Sometimes
 }
 
 func newPorts(life context.Context) *ports {
 	p := &ports{listening: map[string]*net.TCPListener{}, wanted: map[string]handler{}, complaints: rate.Sometimes{Interval: complainEvery}}
 	p.accepting, p.stop = context.WithCancel(life)
 	return p
+}
+
+// inherit adds ports that the last gateway left.
+func (p *ports) inherit(left map[string]*net.TCPListener) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for address, listener := range p.inherited {
+		if left[address] != nil {
+			_ = listener.Close() // it is another copy of the same socket
+		} else {
+			left[address] = listener
+		}
+	}
+	p.inherited, p.version = left, p.version+1
+}
+
+// since returns the present version, and every port that is open unless the caller has that version.
+func (p *ports) since(version int) (open map[string]*net.TCPListener, _ int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if version != p.version {
+		open = maps.Clone(p.listening)
+		maps.Copy(open, p.inherited)
+	}
+	return open, p.version
 }
 
 // want notes an address for the next call of open.
@@ -69,7 +96,7 @@ func (p *ports) open() {
 			_ = listener.Close()
 		}
 	}
-	p.inherited = nil
+	p.inherited, p.version = nil, p.version+1
 	for address := range p.wanted {
 		if listener, err := net.Listen("tcp", address); err == nil {
 			p.accept(address, listener.(*net.TCPListener))
@@ -101,11 +128,12 @@ func (p *ports) accept(address string, listener *net.TCPListener) {
 }
 
 // close takes no more connections, and returns when those that it has taken have reached their members.
-func (p *ports) close(to *Handover) {
+// give, if set, passes the ports on first.
+func (p *ports) close(give func(map[string]*net.TCPListener) error) {
 	p.mu.Lock()
-	if to != nil {
+	if give != nil {
 		maps.Copy(p.listening, p.inherited)
-		if err := to.give(p.listening); err != nil {
+		if err := give(p.listening); err != nil {
 			slog.Warn("the ports will be closed until the next gateway starts", "error", err)
 		}
 	}

@@ -1,0 +1,31 @@
+# A gateway of two processes
+
+**Problem.** A gateway is the only way in for the clients on its host. When it crashed, all of its clusters took no write for 2.9 s, although systemd had it back after 1 s. The clients' first dials were refused, and gRPC then backs off for a second and more. A gateway that hung was never noticed.
+
+So the ports must stay open, which matters more than a quick restart. A connection that waits in the kernel's queue costs its client no back-off.
+
+**Options.**
+
+| option | why not, or result |
+| --- | --- |
+| systemd's store of descriptors, and its watchdog | Only under systemd, and the restart still waits `RestartSec`. The watchdog would also end a gateway that is only short of CPU |
+| Two full gateways on one port, by `SO_REUSEPORT` | The kernel goes on giving half of the connections to the one that hangs. Each also follows the routes, which doubles that load on the operators |
+| An active and a standby gateway that swap roles by a lock | It saves the start of a process. But the one that systemd knows of may be either, so stops and upgrades must handle both |
+| **A minder that holds the sockets, and a carrier that does the work** | The process that faces clients, and so is the likelier to fail, is not the one that the supervisor knows |
+
+The minder's own death needed no new protocol. A gateway that stops already leaves its ports with a holder, at a meeting socket. A carrier that has lost its minder just takes the holder's part, and serves meanwhile. Release 0.1 takes ports from it in the same way.
+
+**Busy is not hung.** Ending a carrier cuts off every client, and their handshakes are the last thing that a busy host needs. So the minder looks at the threads of a silent carrier, and waits 5 s if any is runnable or waits for the disk. It counts its own looks and not the time, so a pause of the whole host ends nothing. The sign of life takes the gateway's main lock, so a deadlock on that counts as a hang. A deadlock that holds up only one connection is not seen.
+
+**Measured** with 12 clusters on plain hosts, each taking 20 writes a second through one gateway. The host was very busy with other work, and there is one run of each. No acknowledged write was lost.
+
+| longest write | release 0.1 | now | aim |
+| --- | --- | --- | --- |
+| The process that systemd started is killed, and restarted after 1 s | 2.9 s | 0.16 s | 0.1 s |
+| That process is stopped | Over 15 s | 0.02 s | 0.5 s |
+| The carrier is killed | | 0.21 s | 0.1 s |
+| The carrier is stopped | | 0.46 s | 0.5 s |
+
+With stand-ins for members and no TLS, a new connection is served 12 to 18 ms after the kill. So most of the rest comes after the new carrier's start: it must hear from a member before it gives that a client, and the clients then repeat their handshakes. A standby would save only the first part.
+
+**What is left.** On Kubernetes the carrier can't outlive the minder, which is its container's first process. A second container would mend that. Nothing watches a minder that hangs. A takeover with 4,000 ports has not been timed.

@@ -31,6 +31,10 @@ func upgradeStatusCommand(g *globals) *cobra.Command {
 				return operatorsFirst(err)
 			}
 			return g.print(cmd, u, func(w io.Writer) {
+				if u.Due { // no full stop may follow a command
+					fmt.Fprintf(w, "The fleet's version is %s\n", g.describeUpgrade(u))
+					return
+				}
 				fmt.Fprintf(w, "The fleet's version is %s.\n", g.describeUpgrade(u))
 				if len(u.Older)+len(u.Silent) == 0 {
 					return

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"requorum/client"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill/drilltest"
@@ -125,7 +126,20 @@ func TestTheFleetsVersionOutlivesItsLedger(t *testing.T) {
 	h.awaitVersion(fleet.Version01)
 	h.await(message.Healthy, 1)
 
-	h.eventually(func(t *assert.CollectT) { h.mustRun(t, "upgrade", "finish") })
+	t.Log("a program finishes the upgrade")
+	admin, err := client.Open(h.dir)
+	require.NoError(t, err)
+	defer admin.Close()
+	h.eventually(func(c *assert.CollectT) {
+		found, err := admin.Upgrade(t.Context())
+		require.NoError(c, err)
+		require.Equal(c, client.Upgrade{FleetVersion: "0.1", Release: "0.2", Due: true, Older: []client.Part{}, Silent: []client.Part{}}, found)
+	})
+	_, err = admin.FinishUpgrade(t.Context(), client.FinishRequest{Version: "0.3"})
+	require.ErrorContains(t, err, "can't raise the fleet's version to 0.3")
+	finished, err := admin.FinishUpgrade(t.Context(), client.FinishRequest{})
+	require.NoError(t, err)
+	require.Equal(t, "0.2", finished.FleetVersion)
 	for _, dir := range h.machines {
 		h.eventually(func(t *assert.CollectT) {
 			text, _ := os.ReadFile(filepath.Join(dir, "agent", "policy.json")) // empty fails below
@@ -158,4 +172,23 @@ func TestProgramsFromBeforeRelease01AreRefused(t *testing.T) {
 	h.with(older).requireExit(3, "install the program of release 0.2", "delete", "shop", "--destroy-data")
 	h.with(older).requireExit(3, "install the program of release 0.2", "restore", "shop", "--latest", "--as", "copy")
 	h.awaitOnlyKeys(h.members(), "before")
+}
+
+func TestAnOperatorExitsIfTheOthersAreFromBeforeRelease01(t *testing.T) {
+	t.Parallel()
+	older := program(t, buildBefore01)
+	u, host, _ := onHosts(t)
+	old := u.with(older)
+	old.run("init", "--operator", "a="+host+":11000", "--operator", "b="+host+":11010", "--operator", "c="+host+":11020", "--backup-url", t.TempDir())
+	dir := func(name string) string { return filepath.Join(u.dir, "operators", name) }
+	old.serve(dir("op1"))
+	old.serve(dir("op2"))
+	stop := old.serve(dir("op0"))
+	u.eventually(func(t *assert.CollectT) { old.mustRun(t, "machines") })
+	stop()
+	u.requireExit(3, "upgrade every part to 0.1 first", "serve", dir("op0"))
+
+	t.Log("it has left nothing that its last program can't read")
+	old.serve(dir("op0"))
+	u.eventually(func(t *assert.CollectT) { require.Len(t, report[api.Status](t, old, "status").Operators, 3) })
 }

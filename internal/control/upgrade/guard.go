@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
+
+// routeCalls begins the paths at which gateways ask for their routes. The simulated store has their role, and makes other calls.
+const routeCalls = "/v1/hosts/route"
 
 // ErrTooOld is in the refusal of a machine that is kept out.
 var ErrTooOld = errors.New("its program is too old")
@@ -27,7 +31,7 @@ func (w *Watch) Guard(next http.Handler) http.Handler {
 	return rpc.Guarded(next, func(r *http.Request) error {
 		caller, _ := pki.IdentityOf(r.TLS.PeerCertificates[0]) // each method refuses a bad one
 		switch release := rpc.ReleaseOf(r); {
-		case caller.Role == pki.Platform:
+		case caller.Role == pki.Platform && strings.HasPrefix(r.URL.Path, routeCalls):
 			host, _, _ := net.SplitHostPort(r.RemoteAddr) // a connection's address always has a port
 			w.gateways.note(caller.Name+" at "+host, release)
 		case caller.Role == pki.Joining && release < w.Ledger.FleetVersion():

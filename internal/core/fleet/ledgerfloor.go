@@ -62,7 +62,7 @@ func (f LedgerFloor) Compare(other LedgerFloor) int {
 }
 
 // Encode returns the floor's object in the backup store.
-func (f LedgerFloor) Encode() ([]byte, error) { return encodeStored(f) }
+func (f LedgerFloor) Encode() ([]byte, error) { return encodeStored(f, Version01) }
 
 // ParseLedgerFloor reads that object.
 func ParseLedgerFloor(text []byte) (LedgerFloor, error) {

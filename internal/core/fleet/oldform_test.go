@@ -117,6 +117,7 @@ func TestADeletionOwesItsLastWritesInBothForms(t *testing.T) {
 		text, err := RecordCopy{Record: owing, FleetVersion: version}.Encode()
 		require.NoError(t, err)
 		require.Contains(t, string(text), stored)
+		require.Equal(t, version == Version01, strings.HasPrefix(string(text), `{"format":1,`), "release 0.1 must refuse the new form")
 		read, err := ParseRecordCopy(text)
 		require.NoError(t, err)
 		require.Equal(t, owing, read.Record)

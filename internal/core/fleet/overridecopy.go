@@ -1,7 +1,7 @@
 package fleet
 
 // Encode returns the file in which the backup store keeps an override.
-func (o Override) Encode() ([]byte, error) { return encodeStored(o) }
+func (o Override) Encode() ([]byte, error) { return encodeStored(o, Version01) }
 
 // ParseOverride reads that file.
 func ParseOverride(text []byte) (Override, error) {

@@ -16,7 +16,9 @@ type RecordCopy struct {
 	FleetVersion Version `json:"fleetVersion,omitzero"`
 }
 
-const recordCopyFormat = 1
+// formatAt is that of a file that is written at a fleet's version. An older program would pass over the fields that it
+// does not know, so the format has it refuse the file.
+func formatAt(v Version) int { return 1 + int(v) }
 
 // storedCopy is a RecordCopy or a LedgerFloor in a file. The checksum covers Data as it is stored.
 type storedCopy struct {
@@ -26,19 +28,19 @@ type storedCopy struct {
 }
 
 // Encode returns the copy's file.
-func (c RecordCopy) Encode() ([]byte, error) { return encodeStored(c) }
+func (c RecordCopy) Encode() ([]byte, error) { return encodeStored(c, c.FleetVersion) }
 
 // ParseRecordCopy reads a copy's file.
 func ParseRecordCopy(text []byte) (RecordCopy, error) {
 	return parseStored[RecordCopy]("the copy of the record", text)
 }
 
-func encodeStored(value any) ([]byte, error) {
+func encodeStored(value any, needs Version) ([]byte, error) {
 	data, err := json.Marshal(value)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(storedCopy{recordCopyFormat, crc32.ChecksumIEEE(data), data})
+	return json.Marshal(storedCopy{formatAt(needs), crc32.ChecksumIEEE(data), data})
 }
 
 // parseStored refuses a newer format as Unchecked, since it may well be sound.
@@ -47,8 +49,8 @@ func parseStored[T any](what string, text []byte) (none T, _ error) {
 	var value T
 	err := json.Unmarshal(text, &s)
 	switch {
-	case s.Format > recordCopyFormat:
-		return none, Refuse(Unchecked, "%s has format %d, and this program reads up to %d: upgrade it", what, s.Format, recordCopyFormat)
+	case s.Format > formatAt(NewestVersion):
+		return none, Refuse(Unchecked, "%s has format %d, and this program reads up to %d: upgrade it", what, s.Format, formatAt(NewestVersion))
 	case err != nil || s.Format < 1 || s.Checksum != crc32.ChecksumIEEE(s.Data) || json.Unmarshal(s.Data, &value) != nil:
 		return none, Refuse(Damaged, "%s does not match its checksum", what)
 	}

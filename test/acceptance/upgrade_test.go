@@ -187,8 +187,4 @@ func TestAnOperatorExitsIfTheOthersAreFromBeforeRelease01(t *testing.T) {
 	u.eventually(func(t *assert.CollectT) { old.mustRun(t, "machines") })
 	stop()
 	u.requireExit(3, "upgrade every part to 0.1 first", "serve", dir("op0"))
-
-	t.Log("it has left nothing that its last program can't read")
-	old.serve(dir("op0"))
-	u.eventually(func(t *assert.CollectT) { require.Len(t, report[api.Status](t, old, "status").Operators, 3) })
 }

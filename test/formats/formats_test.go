@@ -32,6 +32,7 @@ import (
 	"requorum/internal/lab/drill/drilltest"
 	"requorum/internal/lab/sim/layout"
 	"requorum/internal/wire/access"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
 
@@ -152,6 +153,12 @@ func useLeaseMirrorsAndArchive(t *testing.T, release string) {
 	f.run("restore", "shop", "--to-revision", "5", "--as", "restored")
 	f.keys = contents{"shop": f.keys["shop"], "restored": f.keys["shop"]}
 	f.await("restored", 1)
+
+	t.Log("the fleet has kept its version, and goes on from the same data once that is raised")
+	require.Equal(t, fleet.Version01, read[api.Upgrade](t, f, "upgrade", "status").FleetVersion)
+	f.eventually(func(t *assert.CollectT) {
+		require.Equal(t, fleet.NewestVersion, read[api.Upgrade](t, f, "upgrade", "finish").FleetVersion)
+	})
 
 	t.Log("the old mirrors stand in for two lost volumes")
 	f.run("sim", "kill", mostOfShop[release], "--volumes", "lose")

@@ -36,6 +36,17 @@ func TestAFleetOfRelease01KeepsItsVersionUntilThatIsRaised(t *testing.T) {
 	b.put(0, "a")
 	require.Equal(t, fleet.Version01, b.stores[0].FleetVersion())
 
+	t.Log("one operator's cache falls behind, and misses the raise")
+	behind, goOn := make(chan struct{}), make(chan struct{})
+	defer close(goOn)
+	b.stores[1].OnChange(func(name fleet.ClusterName) {
+		if name == "b" {
+			close(behind)
+			<-goOn
+		}
+	})
+	b.put(0, "b")
+	<-behind
 	require.NoError(t, b.stores[0].UpdateSettings(t.Context(), func(s *fleet.Settings) { s.Version = fleet.Version02 }))
 	_, err := b.stores[1].Get(t.Context(), "a")
 	require.NoError(t, err)

@@ -10,7 +10,7 @@ gRPC 1.84.0 and gocloud.dev 0.51.0. Repeat this at each upgrade.
 | --- | --- | --- |
 | A committed entry at or below Raft's `Applied` is synced, so it can be a floor | `Applied` moves only in `RawNode.Advance`. etcd's loop (`etcdserver/raft.go`) calls that after `WAL.Save`, which syncs whenever it has entries. etcd's own applied index would not do: the batch goes to the applier before `Save` | `TestAFloorIsNeverAboveTheLog` |
 | Committing the database every 3 s loses nothing | etcd commits it before it marks a snapshot on disk, sends one to a peer or opens one for a backup, and at once after a delete. The log always reaches back to the database | `TestAJoinerIsSentASnapshotAndHashesTheSame` |
-| A restart gets the membership back | `buildConfStateFromV3store` starts from the database, and committed changes after it are replayed. A removal is a delete, so it is committed at once | `TestAVoterMovesAsItselfAndTakesTheLead` covers a restart, but no kill inside the 3 s |
+| A restart gets the membership back | `buildConfStateFromV3store` starts from the database, and committed changes after it are replayed. A removal is a delete, which etcd would commit at once. `lateRemovals` leaves it to the next commit | `TestAVoterMovesAsItselfAndTakesTheLead` covers a restart, but no kill inside the 3 s |
 | A leader can be made to step down before its heir campaigns | A reply from a later term makes it a follower that has not voted. `MsgTimeoutNow` starts an election at once on a follower, and a candidate ignores it | none: the hand-over [no longer steps down first](no-clock-decides-a-read.md) |
 | A running server can take another member ID | It is read afresh from `EtcdServer.memberID`, `RaftCluster.localID` and `Transport.ID`. Only the gRPC services, and the prefix of request IDs, keep a copy | `TestARenumberedServerOutlivesTheRemovalOfItsOldID` |
 | A forged heartbeat reply confirms no read | With no context, `stepLeader` returns before it counts the reply | none |
@@ -65,7 +65,7 @@ allows it, and a look counts a membership as proved only after a later entry com
 | `renameio.WriteFile` is durable | It syncs the file and not its name. Four callers knew; keys, certificates and the authority could be undone by a power cut | Fixed, in one place: `durable.WriteFile`. No test cuts the power |
 | A ledger manifest that is unchanged in memory is on the disk | After a failed write, the second try at the same seal reported success | Fixed. `TestASealThatCouldNotBeWrittenIsNotDoneAtTheSecondTry` |
 | A disk that a ledger rescue can read, it can seal | One that is full or mounted read-only left the earlier ones sealed with no successor, and then only a rebuild could go on | Fixed: every manifest is first written back with no seal. `TestARescueThatCannotSealOneDiskCanBeRunAgain`. After a kill it [can be run again](ledger-old-disks.md#a-rescue-that-is-killed) |
-| A sync that failed will fail again | Linux reports the error once, and keeps the pages in its cache as if written. etcd exits, and is restarted on a log that only seems whole | Left. Once the cache is gone it shows as a hole or as a log below its floor, and the volume doesn't count |
+| A sync that failed will fail again | Linux reports the error once, and keeps the pages in its cache as if written. etcd exits, and is restarted on a log that only seems whole | Fixed: before a start, `etcddir.Flush` writes the end of the log again and syncs it |
 | A lease has one checkpoint a minute | `Checkpoint` (`lease/lessor.go`) schedules the next, also for a renewal's clearing entry | [Fixed](../bugs/renewals-multiplied-checkpoints.md) |
 | A stored checkpoint is true after an override | Its clearing entry may be lost, and `Promote` starts from it | [Fixed](../bugs/an-override-kept-a-stale-checkpoint.md) |
 | Any etcd can run on a database with checkpoints | With `LeaseCheckpoint` off, `Renew` clears none, renews only to it, and answers with the whole TTL | [Fixed](../bugs/a-snapshot-had-checkpoints.md) for snapshots. It still concerns a leader of the first release during an upgrade, which was only read |

@@ -96,6 +96,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [A copy must not own the disk](decisions/pacing-repairs.md). Sharing a disk between a copy and tenants' writes.
 - [Filling joiners before they join](decisions/filling-joiners.md). Who is copied first, and from where.
 - [A copy in one pass](decisions/a-copy-in-one-pass.md). Proving, indexing and passing on a database while it arrives.
+- [A key store of our own](decisions/a-key-store-of-our-own.md). An index on disk, so that a member starts without reading its database.
 - [Stalls during a repair](decisions/stalls-during-a-repair.md). Comparisons, mirrors' backlogs, backups and slow appliers.
 - [A zone that returns is not copied again](decisions/a-zone-that-returns.md). Catching old volumes up from the log.
 - [Filling a rack](decisions/seats.md). Placement in a nearly full rack.

@@ -5,8 +5,8 @@ const (
 	emptyDisk, emptyMemory = 8 << 20, 12 << 20
 	// keptLog is about what a member keeps of its log once it has written that much.
 	keptLog = 96 << 20
-	// With values of 1 KB, the index, the checksums and the collector's slack take one indexPart of a database's size.
-	indexPart = 3
+	// With values of 1 KB, the checksums, the collector's slack and the cached index take one indexPart of a database's size.
+	indexPart = 20
 	// A full machine weighs as much as fullLoad members, and each loadBytes that it has yet to receive as one.
 	fullLoad, loadBytes = 40, 2 << 30
 )

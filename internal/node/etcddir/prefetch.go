@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
 )
 
@@ -13,13 +14,16 @@ import (
 // machine's link to its disks, waits behind them.
 const prefetchers, prefetchChunk = 4, 1 << 20
 
-// Prefetch reads a directory into the page cache, to hide a cold boot. Run it beside the boot: etcd
+// Prefetch reads what a start needs of a directory into the page cache, to hide a cold boot. Run it beside the boot: etcd
 // faults its database in from one thread, which leaves most of a disk's queue empty.
 func Prefetch(dataDir string) error {
 	m := walfile.Locate(dataDir)
 	names, err := m.Segments()
 	if err != nil {
 		return err
+	}
+	if sums.StartsQuickly(m.DB(), m.Index()) {
+		return prefetch(pathsOf(m, names))
 	}
 	return prefetch(append(pathsOf(m, names), m.DB())) // the log first, since the checks before a start wait for it
 }

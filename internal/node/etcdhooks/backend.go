@@ -26,19 +26,15 @@ func ConsistentIndex(s *etcdserver.EtcdServer) cindex.ConsistentIndexer {
 	return *field[cindex.ConsistentIndexer](s, "consistIndex")
 }
 
-// UseBackend makes every part of the server read and write through b, which wraps the server's own.
+// UseBackend makes every part of the server but its store read and write through b, which wraps the server's own.
 // When the server installs a snapshot, wrap is given the new backend before anything is written to
 // it, and its result is used in the same way. Call this before the lessor is wrapped for another purpose.
 func UseBackend(s *etcdserver.EtcdServer, b backend.Backend, wrap func(backend.Backend) backend.Backend) {
 	kv, lessor, transport := field[mvcc.WatchableKV](s, "kv"), Lessor(s), Transport(s)
-	mu := field[sync.RWMutex](*kv, "store", "mu") // the compactor is already reading the revision
-	mu.Lock()
-	*field[backend.Backend](*kv, "store", "b") = b
-	mu.Unlock()
 	*field[backend.Backend](*lessor, "b") = b
 	pointOthers(s, b, s.Backend())
 	// An install calls these three in this order, on the goroutine that applies entries.
-	i := &install{server: s, wrap: wrap, behind: make(chan struct{}, 1)}
+	i := &install{server: s, wrap: wrap}
 	*lessor, *kv, *transport = installLessor{*lessor, i}, installKV{*kv, i}, installTransport{*transport, i}
 	*field[apply.UberApplier](s, "uberApply") = s.NewUberApplier() // as after an install, so that it has these too
 }
@@ -65,10 +61,6 @@ type install struct {
 	// installing is held from before that until the users are new too. count is of those that have begun.
 	installing sync.RWMutex
 	count      uint64
-	operations atomic.Uint64
-	// offered is an index that the next install may use.
-	offered atomic.Pointer[Index]
-	behind  chan struct{}
 }
 
 // Installs waits for the install of a snapshot to end, and counts them. One brings its keys before its users and roles.
@@ -90,19 +82,15 @@ func (l installLessor) Recover(raw backend.Backend, deleter lease.RangeDeleter) 
 	l.Lessor.Recover(l.i.backend, deleter)
 }
 
-// installKV also gives a read of keys alone their leases, and a watch "from now" its true revision.
+// installKV also gives a watch "from now" its true revision.
 type installKV struct {
 	mvcc.WatchableKV
 	i *install
 }
 
 func (kv installKV) Restore(backend.Backend) error {
-	defer kv.i.noteBehind()
 	kv.i.restoring.Lock()
 	defer kv.i.restoring.Unlock()
-	if index := kv.i.offered.Swap(nil); index != nil {
-		return index.restore(kv.WatchableKV, kv.i.backend)
-	}
 	return kv.WatchableKV.Restore(kv.i.backend)
 }
 

@@ -47,6 +47,7 @@ func TestEveryPartWritesThroughTheBackendThatItIsGiven(t *testing.T) {
 	w, ctx := new(watched), t.Context()
 	s := serve(t, func(s *etcdserver.EtcdServer) {
 		w.Backend = s.Backend()
+		PointStore(s, w)
 		UseBackend(s, w, nil)
 	})
 	require.Same(t, w, s.Backend())

@@ -15,3 +15,10 @@ func MapLazily() (undo func()) {
 	boltOpenOptions.MmapFlags = 0
 	return func() { boltOpenOptions.MmapFlags = was }
 }
+
+// KeepFreePages has the databases that etcd opens go on saving their lists of free pages. By default the first commit drops the list.
+func KeepFreePages() (undo func()) {
+	was := boltOpenOptions.NoFreelistSync
+	boltOpenOptions.NoFreelistSync = false
+	return func() { boltOpenOptions.NoFreelistSync = was }
+}

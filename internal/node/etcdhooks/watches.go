@@ -13,15 +13,11 @@ import (
 
 // OwnWatches returns a stream for use inside the process. The server's own is only for etcd's gRPC service, whose order of calls it relies on.
 func OwnWatches(s *etcdserver.EtcdServer) mvcc.WatchStream {
-	return s.KV().(installKV).watches()
-}
-
-func (kv installKV) watches() mvcc.WatchStream {
-	return notedWatches{kv.WatchableKV.NewWatchStream(), kv.i}
+	return s.KV().(installKV).WatchableKV.NewWatchStream()
 }
 
 func (kv installKV) NewWatchStream() mvcc.WatchStream {
-	return inOrder(&datedWatches{WatchStream: kv.watches(), restoring: &kv.i.restoring})
+	return inOrder(&datedWatches{WatchStream: kv.WatchableKV.NewWatchStream(), restoring: &kv.i.restoring})
 }
 
 // datedWatches gives a watch "from now" a revision that all its events follow. etcd begins the watch and

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/rows"
 	"requorum/internal/node/keystore/index"
 	"requorum/internal/node/keystore/watch"
+	"requorum/internal/node/threads"
 )
 
 const (
@@ -59,6 +60,9 @@ func (s *Store) history(from, through fleet.Revision, wanted func(key []byte) bo
 	window := watch.Window{Through: through, Compacted: t.compacted}
 	if from < t.compacted {
 		return window
+	}
+	if through-from > pageRows { // so far back, the rows may have to come from the disk
+		defer threads.Toil(1)()
 	}
 	var read int
 	var reading fleet.Revision

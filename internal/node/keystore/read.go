@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"iter"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -15,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/rows"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/keystore/index"
 )
@@ -157,16 +155,4 @@ func (t *txn) load(e *index.Entry) *mvccpb.KeyValue {
 		t.must(fmt.Errorf("%w: it does not match the row at revision %d", index.ErrDamaged, e.Revision))
 	}
 	return kv
-}
-
-// PlacesIn yields the place of each key's row, for a range as Range takes it, as of a revision. It reads no row, and yields nothing
-// if a later revision has been swept. A sweep waits for it, so the caller should not linger.
-func (s *Store) PlacesIn(key, end []byte, at fleet.Revision) iter.Seq[rows.Place] {
-	return func(yield func(rows.Place) bool) {
-		t := s.readIndex()
-		defer t.End()
-		if at >= t.view.Swept() {
-			t.each(key, end, at, func(e *index.Entry) bool { return yield(e.Place) })
-		}
-	}
 }

@@ -100,13 +100,15 @@ func New(c Config, db *sums.Backend) (*Store, error) {
 // Restore moves the store to another database, which must be as for New. The lessor must have that database's leases already.
 // It returns once nothing uses the old one.
 func (s *Store) Restore(b backend.Backend) error {
-	next := head{revision: 1}
-	if next.db, _ = b.(*sums.Backend); next.db != nil {
-		next.index = next.db.TakeIndex()
+	db, summed := b.(*sums.Backend)
+	if !summed {
+		return errors.New("the database was opened without its checksums")
 	}
-	if next.index == nil {
-		return errors.New("the database was opened without its index of keys")
+	x, err := db.TakeIndex()
+	if err != nil {
+		return err
 	}
+	next := head{db: db, index: x, revision: 1}
 	var swept fleet.Revision
 	next.compacted, swept = compactions(next.db)
 	next.revision = max(next.revision, next.index.Newest(), next.compacted) // a compaction may have removed the newest rows

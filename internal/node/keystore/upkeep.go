@@ -11,6 +11,7 @@ import (
 	"requorum/internal/node/keystore/index"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
+	"requorum/internal/node/threads"
 )
 
 // Pace says how much work a store does in the background.
@@ -27,7 +28,7 @@ type Pace struct {
 }
 
 // DefaultPace leaves a start about 700 pages of the database to read, and makes a checkpoint every five minutes at 7.5 writes a second.
-var DefaultPace = Pace{Rows: 2048, Bytes: 4 << 20, Rest: time.Second, SaveAbove: 16 << 20, SweepRest: 10 * time.Millisecond}
+var DefaultPace = Pace{Rows: 2048, Bytes: 4 << 20, Rest: time.Second, SaveAbove: sums.QuickStartAbove, SweepRest: 10 * time.Millisecond}
 
 // retryAfter is when an index that could not be saved is tried again.
 const retryAfter = time.Minute
@@ -113,6 +114,9 @@ func (u *upkeep) checkpoint(ctx context.Context, cut bool, first func()) error {
 		u.index.Cut(u.store.now().revision)
 		u.store.writing.Unlock()
 	}
+	if u.worthSaving() { // a merge may take seconds
+		defer threads.Toil(1)()
+	}
 	err := u.index.Checkpoint(ctx)
 	if err == nil && !u.index.Saved() && u.worthSaving() {
 		u.db.ForceCommit() // or a crash could leave the index ahead of the database
@@ -132,21 +136,4 @@ func (s *Store) Checkpoint(ctx context.Context) error {
 	u := s.upkeep
 	s.writing.Unlock()
 	return u.checkpoint(ctx, true, func() {})
-}
-
-// ScrubIndex checks every block of the index, and tells pass of the bytes that it reads. It fails only if ctx ends.
-func (s *Store) ScrubIndex(ctx context.Context, pass func(bytes int)) error {
-	s.mu.Lock()
-	x := s.index
-	v := x.View()
-	s.mu.Unlock()
-	defer v.Close()
-	err := v.Scrub(func(bytes int) error {
-		pass(bytes)
-		return ctx.Err()
-	})
-	if errors.Is(err, index.ErrDamaged) {
-		s.must(x, err)
-	}
-	return err
 }

@@ -18,7 +18,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
 	"requorum/internal/node/boltfile"
-	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/sums"
 )
@@ -59,7 +58,6 @@ type incoming struct {
 	// The rest is set once it has been stored.
 	arrival *arrival
 	table   *sums.Table
-	index   *etcdhooks.Index
 	// starved is how long the disk had nothing to write, and gaveWay how much of that was for a more urgent copy.
 	took, starved, gaveWay time.Duration
 }
@@ -121,14 +119,7 @@ func (m *member) unpackCopy(ctx context.Context, c *incoming, file *os.File, giv
 	})
 	var head []byte
 	pages := convey(ctx, func() {}, func(w io.Writer) (err error) {
-		unpack := func(add func(revision, value []byte)) {
-			c.table, head, err = sums.Unpack(c.heading.State, c.heading.Order, nodes, w, add, c.arrival.add)
-		}
-		if order := c.heading.Order; order.OfFile() {
-			c.index = etcdhooks.BuildIndexUnordered(m.node.EtcdServer, int64(order.Swept), unpack)
-		} else {
-			c.index = etcdhooks.BuildIndex(m.node.EtcdServer, unpack)
-		}
+		c.table, head, err = sums.Unpack(c.heading.State, c.heading.Order, nodes, w, m.node.sums.IndexDir, c.arrival.add)
 		if err != nil {
 			cancel()
 		}

@@ -13,12 +13,15 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/keystore"
 	"requorum/internal/node/member/leases"
+	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/pki"
 )
@@ -38,9 +41,13 @@ const (
 	batchLimit = 1000
 )
 
-// A compaction rests for compactionRest after each compactionRows, which tests change. It lists those rows from memory, and
-// commits even if it has deleted none of them, so they are ten times etcd's own number.
-var compactionRest, compactionRows = 10 * time.Millisecond, 10_000
+// storePace is changed only by tests.
+var storePace = keystore.DefaultPace
+
+func (m *member) newStore(db *sums.Backend, leases lease.Lessor) (_ mvcc.WatchableKV, err error) {
+	m.node.store, err = keystore.New(keystore.Config{Leases: leases, Orphaned: m.node.orphans.Note, Fail: m.giveUp, Pace: storePace}, db)
+	return m.node.store, err
+}
 
 // etcdConfig is embed's defaults with Requorum's changes. The member builds the server itself, as
 // embed does, because embed starts Raft at once and opens no client port without a quorum.
@@ -66,7 +73,6 @@ func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 	walfile.UseSmallSegments()
 	rafthttp.ConnReadTimeout = streamSilence
 	hideRoundTrips()
-	etcdhooks.StopWatchPoll()
 	d := embed.NewConfig()
 	if err := d.ServerFeatureGate.(featuregate.MutableFeatureGate).SetFromMap(map[string]bool{string(features.LeaseCheckpoint): true}); err != nil {
 		return config.ServerConfig{}, err
@@ -90,7 +96,6 @@ func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 		QuotaBackendBytes: m.Tuning.Quota(), BackendFreelistType: bbolt.FreelistMapType,
 		BackendBatchInterval: BatchInterval, BackendBatchLimit: batchLimit,
 		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: m.Tuning.Compaction,
-		CompactionSleepInterval: compactionRest, CompactionBatchLimit: compactionRows,
 
 		LeaseCheckpointInterval: leases.CheckpointEvery,
 

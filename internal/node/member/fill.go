@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -39,9 +38,15 @@ type filling struct {
 	asking sync.Mutex
 	// wanted is set from when the sources are asked until one's copy begins to arrive.
 	wanted atomic.Pointer[wantedCopy]
-	// arriving is set while it is written.
-	arriving atomic.Pointer[arrival]
-	sendsTo  atomic.Pointer[fleet.Peer]
+	// arriving is set while it is written, and installing while it is installed.
+	arriving, installing atomic.Pointer[arrival]
+	sendsTo              atomic.Pointer[fleet.Peer]
+}
+
+func (f *filling) keepPages(db *sums.Backend) {
+	if a := f.installing.Load(); a != nil {
+		a.keepPages(db)
+	}
 }
 
 type wantedCopy struct {
@@ -173,11 +178,8 @@ func (m *member) installCopy(ctx context.Context, c *incoming, compare bool) err
 	if own := uint64(m.node.id()); !slices.Contains(at.ConfState.Learners, own) && !slices.Contains(at.ConfState.Voters, own) {
 		at.ConfState.Learners = append(at.ConfState.Learners, own)
 	}
-	defer c.index.Offer(m.node.EtcdServer, func(b backend.Backend) bool {
-		db := b.(*sums.Backend)
-		c.arrival.keepPages(db) // before etcd can change a key
-		return db.Table == c.table
-	})()
+	m.filling.installing.Store(c.arrival)
+	defer m.filling.installing.Store(nil)
 	defer etcdhooks.MapLazily()()
 	if compare {
 		m.node.trusted.Store(false)
@@ -188,7 +190,7 @@ func (m *member) installCopy(ctx context.Context, c *incoming, compare bool) err
 		m.disk.receiving.Store(0)
 		return err
 	}
-	slog.Info("received a copy", "bytes", m.node.Backend().Size(), "transfer", c.took, "install", time.Since(began), "indexedMeanwhile", c.index.Used(),
+	slog.Info("received a copy", "bytes", m.node.Backend().Size(), "transfer", c.took, "install", time.Since(began), "indexedMeanwhile", m.node.sums.Backend().Table == c.table,
 		"inFileOrder", c.heading.Order.OfFile(), "diskIdle", c.starved, "gaveWay", c.gaveWay)
 	return nil
 }

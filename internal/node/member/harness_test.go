@@ -53,7 +53,7 @@ func TestMain(m *testing.M) {
 		logins.TokenIdle = idle
 	}
 	if os.Getenv(endlessCompaction) != "" {
-		compactionRest, compactionRows = time.Hour, 1000
+		storePace.SweepRest = time.Hour
 	}
 	var config Config
 	flags := pflag.NewFlagSet("member", pflag.ExitOnError)

@@ -28,9 +28,9 @@ import (
 func TestStreamsThatNobodyReadsStayWithinTheLimitOnReplies(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	// Each stream's first reply has all the values. A member may hold both of its budgets, and one more reply.
-	const values, streams, window = 10, 16, 64 << 10
-	const allowed = 2*replyBudget + (values+1)<<20 + 3*streams*window
+	// A range's first reply has all the values, and a watch's has one, so it takes more watches to pass the limit.
+	const values, window = 10, 64 << 10
+	streamsOf := map[string]int{"ranges": 16, "watches": 200}
 	for kind, open := range map[string]func(context.Context, *grpc.ClientConn) error{
 		"watches": func(ctx context.Context, conn *grpc.ClientConn) error {
 			watch, err := pb.NewWatchClient(conn).Watch(ctx)
@@ -47,7 +47,9 @@ func TestStreamsThatNobodyReadsStayWithinTheLimitOnReplies(t *testing.T) {
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			p := holding(t, values)
+			// A member may hold both of its budgets, and one more reply.
+			p, streams := holding(t, values), streamsOf[kind]
+			allowed := float64(2*replyBudget + (values+1)<<20 + 3*streams*window)
 			// The client takes only one window of each stream, so the rest of what has been encoded is in the member.
 			conn, err := grpc.NewClient(p.Address.Client, grpc.WithTransportCredentials(credentials.NewTLS(p.c.tenant.Client(pki.Member))),
 				grpc.WithStaticStreamWindowSize(window), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))

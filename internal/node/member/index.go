@@ -2,13 +2,12 @@ package member
 
 import (
 	"context"
+	"fmt"
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-
-	"requorum/internal/core/fleet"
 )
 
-// No checksum covers etcd's index of keys, which is only in memory. So whatever reads all keys checks it against their rows.
+// Checksums cover the index of keys, but can't see a bug in making it. So whatever reads all keys checks it against their rows.
 // A member whose index is wrong exits, and its next start makes a new one.
 
 // keyAt is a key that exists at the end of a revision.
@@ -26,5 +25,5 @@ func (n *node) expectIndexed(ctx context.Context, k keyAt) {
 }
 
 func (n *node) failIndex(revision int64) {
-	n.sums.Fail(fleet.Refuse(fleet.Damaged, "its index of keys does not match its rows at revision %d", revision))
+	n.store.Condemn(fmt.Errorf("its index of keys does not match its rows at revision %d", revision))
 }

@@ -1,9 +1,11 @@
 package member
 
 import (
-	"errors"
+	"bytes"
 	"io"
 	"os"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,43 +17,64 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/lab/known"
+	"requorum/internal/core/rows"
+	"requorum/internal/node/boltfile"
 	"requorum/internal/node/fatal"
+	"requorum/internal/node/keystore"
+	"requorum/internal/node/keystore/index"
+	"requorum/internal/node/sums"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
-// flipping is set in the environment of a member whose index has "victim" as "victio", once "flip" has been put.
+// flipping is set in the environment of a member in whose memory a bit of the key "victim" flips, when "flip" is put.
 const flipping = "TEST_FLIPPING"
 
 func init() {
 	if os.Getenv(flipping) == "" {
 		return
 	}
-	var indexed []byte // etcd keeps the bytes of a key's first request
 	vetEntry = func(r *pb.InternalRaftRequest, kv mvcc.KV, leases lease.Lessor) error {
-		if key := r.GetPut().GetKey(); string(key) == "victim" && indexed == nil {
-			indexed = key
-		} else if string(key) == "flip" {
-			indexed[len(indexed)-1] |= 2
+		if string(r.GetPut().GetKey()) == "flip" {
+			survey := reflect.ValueOf(kv).FieldByName("WatchableKV").Interface().(*keystore.Store).Survey()
+			defer survey.End()
+			for e := range survey.Keys([]byte("victim"), []byte{}, survey.Revision()) {
+				e.Key[len(e.Key)-1] |= 2 // a recent entry is given as it is kept
+				break
+			}
 		}
 		return fatal.Entry(r, kv, leases)
 	}
 }
 
-// withWrongIndex returns the first of some voters.
-func withWrongIndex(t *testing.T, voters int) *process {
+// withWrongIndex returns a lone voter whose index has "victim" as "victio", and passes its checksums, as after a bug in making it.
+func withWrongIndex(t *testing.T) *process {
 	c := newCluster(t)
-	members := []*process{c.create(fleet.AsSource).runWith(flipping)}
-	for range voters - 1 {
-		members = append(members, members[0].join(c.create(fleet.AsEmpty).run()))
-	}
-	serve(time.Hour, members...)
-	client := members[0].client()
-	c.put(client, "victim", "v")
-	c.put(client, "flip", "")
-	return members[0]
+	p := c.form(1)[0]
+	serve(time.Hour, p)
+	c.put(p.client(), "victim", "v")
+	p.bury(p.client())
+	p.kill()
+	dir := walfile.Locate(p.dataDir())
+	builder := index.NewBuilder(dir.Index())
+	var list []rows.Row
+	require.NoError(t, boltfile.View(dir.DB(), func(f *boltfile.File) error {
+		buckets, err := f.Buckets()
+		require.NoError(t, err)
+		return f.Ascend(buckets["key"], nil, func(name, value []byte) error {
+			builder.Add(name, bytes.Replace(value, []byte("victim"), []byte("victio"), 1))
+			list = append(list, rows.Row{Place: index.Parse(name, value).Place, Sum: sums.Checksum(name, value)})
+			return nil
+		})
+	}))
+	wrong, err := builder.Finish(slices.Values(list))
+	require.NoError(t, err)
+	defer wrong.Close()
+	require.NoError(t, wrong.Save(t.Context()))
+	serve(time.Hour, p.run())
+	return p
 }
 
 func TestAFullComparisonFindsAWrongIndex(t *testing.T) {
@@ -59,7 +82,7 @@ func TestAFullComparisonFindsAWrongIndex(t *testing.T) {
 	for name, compacted := range map[string]bool{"in the history": false, "before a compaction": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := withWrongIndex(t, 1)
+			p := withWrongIndex(t)
 			if compacted {
 				eventually(t, func() error { return errOf(p.client().Compact(p.c.context(), p.c.put(p.client(), "other", ""))) })
 			}
@@ -92,7 +115,7 @@ func TestASoundIndexPassesWhateverOneRevisionDidToAKey(t *testing.T) {
 
 func TestAListOfKeysByAWrongIndexEnds(t *testing.T) {
 	t.Parallel()
-	p := withWrongIndex(t, 1)
+	p := withWrongIndex(t)
 	p.c.put(p.client(), "victim", "v") // so that the index has it under both names
 	require.NoError(t, errOf(api.NoteDispute.Call(p.c.context(), p.c.operator, p.Address.Control, p.Identity)))
 	admin := rpc.NewClient(p.c.issue(pki.Admin, "admin"), pki.Member)
@@ -116,17 +139,15 @@ func (p *process) requireEndsAndMends() {
 	require.Equal(p.c.t, "v", p.c.get(client, "victim"))
 }
 
-func TestAMemberWithAWrongIndexGivesNoWrongAnswer(t *testing.T) {
+func TestAMemberWithAFlippedBitInItsIndexGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
-	p := withWrongIndex(t, 3)
-	var result error
-	client := p.client()
-	eventually(t, func() error {
-		reply, err := client.Get(p.c.context(), "victim")
-		if err == nil && len(reply.Kvs) == 0 {
-			result = errors.New("an acknowledged key is missing")
-		}
-		return err
-	})
-	known.Bug{Name: "a-wrong-index-answers", Symptom: "key is missing"}.Always(t, result)
+	c := newCluster(t)
+	p := c.create(fleet.AsSource).runWith(flipping)
+	serve(time.Hour, p)
+	kv := pb.NewKVClient(p.dial(c.tenant))
+	c.put(p.client(), "victim", "v")
+	_, _ = kv.Put(c.context(), &pb.PutRequest{Key: []byte("flip")}) // it may end at once
+	_, err := kv.Range(c.context(), &pb.RangeRequest{Key: []byte("victim")})
+	require.Error(t, err)
+	p.requireEndsAndMends()
 }

@@ -119,7 +119,6 @@ func (m *member) run(ctx context.Context) error {
 		go m.followRaft(life)
 		go m.proposeAgain(life)
 		go m.keepContact(life)
-		go m.catchUpWatches(life)
 		go m.logins.Share(life)
 		go m.commitOften(life)
 		go m.renewLease(life)
@@ -215,13 +214,13 @@ func (m *member) boot(ctx context.Context) error {
 		return err
 	}
 	prometheus.MustRegister(m.intake)
-	hurry(databaseBytes)
 	if err := etcddir.DropLeftovers(m.dataDir()); err != nil {
 		return err
 	}
-	config.Logger = m.node.orphans.Listen(config.Logger)
-	m.node.sums = &sums.Guard{Fail: m.giveUp, Admit: m.admitSnapshot, Cramped: m.cramped}
-	m.node.sums.Workers = m.newShare().Workers
+	m.node.sums = &sums.Guard{
+		Fail: m.giveUp, Admit: m.admitSnapshot, Cramped: m.cramped, Installing: m.filling.keepPages, Workers: m.newShare().Workers,
+		NewStore: m.newStore, IndexDir: walfile.Locate(m.dataDir()).Index(),
+	}
 	if m.node.EtcdServer, err = m.node.sums.NewServer(config); err != nil {
 		return fmt.Errorf("booting etcd: %w", err)
 	}

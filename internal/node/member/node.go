@@ -15,6 +15,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/keystore"
 	"requorum/internal/node/member/leases"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/member/relay"
@@ -33,8 +34,10 @@ type node struct {
 	*etcdserver.EtcdServer
 	raft *etcdhooks.Raft
 	// self changes its generation when the member is carried, and its ID too when it rejoins.
-	self      atomic.Pointer[fleet.Identity]
-	sums      *sums.Guard
+	self atomic.Pointer[fleet.Identity]
+	sums *sums.Guard
+	// store is the one that the server's KV wraps.
+	store     *keystore.Store
 	orphans   orphans.Leases
 	bound     leases.Bound
 	copy      relay.Copy

@@ -161,7 +161,4 @@ func (m *member) snapshotPost(w http.ResponseWriter, r *http.Request) {
 	defer m.disk.transfer.end()
 	r.Body = m.disk.transfer.of(body)
 	m.node.RaftHandler().ServeHTTP(w, r)
-	if m.node.AppliedIndex() == 0 {
-		hurry(m.disk.receiving.Load()) // an empty learner's real boot begins now
-	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/node/etcdhooks"
 )
 
 const (
@@ -43,7 +42,7 @@ func (p *pulse) toils(n *node) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	p.toil.see(n.AppliedIndex(), etcdhooks.Operations(n.EtcdServer), now)
+	p.toil.see(n.AppliedIndex(), n.store.Work(), now)
 	return p.toil.goesOn(now)
 }
 

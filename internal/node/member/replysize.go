@@ -8,10 +8,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
-	"requorum/internal/node/etcdhooks"
+	"requorum/internal/core/fleet"
+	"requorum/internal/node/keystore/index"
 	"requorum/internal/node/livegate"
 )
 
@@ -89,14 +89,20 @@ func (m *member) measure(ctx context.Context, load *pb.RangeRequest, enough int6
 	if load.KeysOnly {
 		return m.mostBytes(ctx, load)
 	}
-	kv, left := m.node.KV(), load.Limit
-	rows := etcdhooks.RowsIn(kv, load.Key, load.RangeEnd, cmp.Or(max(load.Revision, 0), kv.Rev()))
-	tx := m.node.sums.Backend().ConcurrentReadTx()
+	survey := m.node.store.Survey()
+	defer survey.End()
+	tx := survey.Database().ConcurrentReadTx()
 	tx.RLock()
 	defer tx.RUnlock()
-	for row := range rows {
-		_, values := tx.UnsafeRange(schema.Key, mvcc.RevToBytes(row, mvcc.NewRevBytes()), nil, 0)
-		if len(values) == 0 { // a compaction or a snapshot has come between
+	end, left := load.RangeEnd, load.Limit
+	if len(end) == 0 {
+		end = nil
+	} else if string(end) == "\x00" {
+		end = []byte{} // the store's form of a range with no end
+	}
+	for e := range survey.Keys(load.Key, end, cmp.Or(fleet.Revision(max(load.Revision, 0)), survey.Revision())) {
+		_, values := tx.UnsafeRange(schema.Key, index.Name(e.Place, false), nil, 0)
+		if len(values) == 0 { // the request is for a revision that is being swept, or has yet to come
 			return enough + 1
 		}
 		bytes, left = bytes+int64(len(values[0])), left-1

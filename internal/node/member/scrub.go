@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
-
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/node/etcdhooks"
+	"requorum/internal/core/rows"
+	"requorum/internal/node/keystore"
+	"requorum/internal/node/keystore/index"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/threads"
@@ -93,12 +93,18 @@ func (m *member) scrubInTurn(ctx context.Context, db *sums.Backend) error {
 	defer turn.End()
 	defer endTurnIfHung(turn, db.Size())()
 	defer threads.Toil(1)()
-	began, rows := time.Now(), rowNames{seed: maphash.MakeSeed(), through: m.node.KV().Rev()}
-	if err := db.ScrubAtPace(ctx, m.background().read, rows.add); err != nil {
+	began, paced := time.Now(), m.background()
+	names := rowNames{seed: maphash.MakeSeed(), through: fleet.Revision(m.node.store.Rev())}
+	if err := db.ScrubAtPace(ctx, paced.read, names.add); err != nil {
 		return err
 	}
-	if !rows.haveAllOf(m.node.KV()) && m.node.sums.Backend() == db { // last, since an install changes the index
-		m.node.failIndex(rows.through)
+	if err := m.node.store.ScrubIndex(ctx, paced.pass); err != nil {
+		return err
+	}
+	survey := m.node.store.Survey()
+	defer survey.End()
+	if survey.Database() == db && !names.haveAllOf(survey) { // an install brings another index
+		m.node.failIndex(int64(names.through))
 	}
 	slog.Info("scrubbed the database", "bytes", db.Size(), "took", time.Since(began))
 	return nil
@@ -114,30 +120,29 @@ type rowNames struct {
 	seed   maphash.Seed
 	hashes []uint64
 	// through is a revision that was applied before the scrub began.
-	through int64
+	through fleet.Revision
 }
 
-func (r *rowNames) hash(key []byte, at mvcc.Revision) uint64 {
+func (r *rowNames) hash(key []byte, at rows.Place) uint64 {
 	return maphash.Bytes(r.seed, key) ^ maphash.Comparable(r.seed, at)
 }
 
 func (r *rowNames) add(revision, value []byte) {
-	if _, _, err := sums.ParseRevision(revision); err == nil { // or else the scrub is about to fail
-		r.hashes = append(r.hashes, r.hash(etcdhooks.KeyOfRow(value), mvcc.BytesToRev(revision)))
-	}
+	e := index.Parse(revision, value)
+	r.hashes = append(r.hashes, r.hash(e.Key, e.Place))
 }
 
 // haveAllOf reports whether the index has its keys in order, and leads from each to a row of that key. It passes
 // over the rows that came after the scrub began. Any other that is current now was there, whatever has been compacted since.
-func (r *rowNames) haveAllOf(kv mvcc.WatchableKV) bool {
+func (r *rowNames) haveAllOf(survey keystore.Survey) bool {
 	slices.Sort(r.hashes)
 	var last []byte
-	for key, row := range etcdhooks.LiveKeys(kv, kv.Rev()) {
-		_, found := slices.BinarySearch(r.hashes, r.hash(key, row))
-		if !found && row.Main <= r.through || last != nil && slices.Compare(key, last) <= 0 {
+	for e := range survey.Keys(nil, []byte{}, survey.Revision()) {
+		_, found := slices.BinarySearch(r.hashes, r.hash(e.Key, e.Place))
+		if !found && e.Revision <= r.through || last != nil && slices.Compare(e.Key, last) <= 0 {
 			return false
 		}
-		last = key
+		last = append(last[:0], e.Key...)
 	}
 	return true
 }

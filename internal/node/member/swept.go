@@ -4,10 +4,8 @@ import (
 	"context"
 	"iter"
 
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
-
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/keystore/index"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/threads"
@@ -34,7 +32,9 @@ func (m *member) giveSwept(_ context.Context, req sweptRequest) (*sums.KeySum, e
 
 func (m *member) keysOnceSwept(through fleet.Revision) *sums.KeySum {
 	defer threads.Toil(1)()
-	return m.node.sums.Backend().KeysOnceSwept(through, func(at int64) iter.Seq[mvcc.Revision] { return etcdhooks.LiveRows(m.node.KV(), at) })
+	survey := m.node.store.Survey() // first, so that no compaction after the one that is summed deletes a row meanwhile
+	defer survey.End()
+	return survey.Database().KeysOnceSwept(through, func(at fleet.Revision) iter.Seq[*index.Entry] { return survey.Keys(nil, []byte{}, at) })
 }
 
 // alikeOnceSwept is for a revision that both have applied. A difference is left to the comparison after the compaction.

@@ -26,7 +26,13 @@ type Leases struct {
 	named atomic.Pointer[map[lease.LeaseID][][]byte]
 }
 
-// Listen returns the logger that the store must be made with. Its log is all that etcd tells of
+// Note is told of each missing lease when a store loads its keys.
+func (l *Leases) Note(id lease.LeaseID) {
+	l.missing.Store(id, true)
+	l.named.Store(nil)
+}
+
+// Listen returns the logger that etcd's own store must be made with. Its log is all that etcd tells of
 // these keys, and to look for them would read the database twice at every boot.
 func (l *Leases) Listen(lg *zap.Logger) *zap.Logger {
 	return lg.WithOptions(zap.WrapCore(func(c zapcore.Core) zapcore.Core { return zapcore.NewTee(c, listener{l}) }))
@@ -103,8 +109,7 @@ func (l listener) Write(_ zapcore.Entry, fields []zapcore.Field) error {
 	}
 	for _, f := range fields {
 		if id, err := strconv.ParseInt(f.String, 16, 64); f.Key == "lease-id" && err == nil {
-			l.missing.Store(lease.LeaseID(id), true)
-			l.named.Store(nil)
+			l.Note(lease.LeaseID(id))
 		}
 	}
 	return nil

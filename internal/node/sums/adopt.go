@@ -101,6 +101,9 @@ func open(path string, want demand, indexDir string) (file os.FileInfo, finish f
 	}
 	s, err := beginScan(f, want)
 	if err == nil {
+		err = f.CheckFreePages()
+	}
+	if err == nil {
 		file, err = f.Stat()
 	}
 	if err != nil {

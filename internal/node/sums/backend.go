@@ -28,6 +28,8 @@ type Backend struct {
 	files    openFiles
 	// cramped, if set, is as in Guard.
 	cramped func(bytes int64) bool
+	// indexed is set if the database has an index, and so may start without a scan.
+	indexed bool
 	// inUse, if set, returns the backend that its server has by now.
 	inUse func() *Backend
 	// workers, if set, is as in Guard. Without it, a compaction takes no rests.
@@ -57,7 +59,7 @@ func (b *Backend) Size() int64 {
 // fail is called with the damage before anything is answered or committed, and must not return:
 // etcd's interfaces have no room for an error.
 func Wrap(raw backend.Backend, t *Table, fail func(error)) *Backend {
-	b := &Backend{Backend: raw, Table: t, fail: fail, applying: func() uint64 { return 0 }}
+	b := &Backend{Backend: raw, Table: t, fail: fail, indexed: t.index != nil, applying: func() uint64 { return 0 }}
 	b.holdInstalls = func() (func(), bool) { return func() {}, false }
 	tx := raw.BatchTx()
 	b.batch = batchTx{BatchTx: tx, writer: writeTx{checked{b, tx, reader{}}, tx}, published: t.end}
@@ -81,6 +83,9 @@ func (b *Backend) beforeCommit(etcds backend.Hooks, tx backend.UnsafeReadWriter)
 	tx.UnsafePut(ownBucket{}, digestKey, b.digest.encode())
 	clear(b.earlier)
 	b.mu.Unlock()
+	if b.indexed {
+		b.chooseFreeList()
+	}
 	if c := b.packed; c != nil && c.atCommit != nil {
 		b.packed = nil
 		c.atCommit()

@@ -66,9 +66,9 @@ func (c Copy) Close() {
 	_ = c.of.Close() // it only read
 }
 
-// Unpack proves a copy while it arrives, shows each row of its key bucket, and writes its file to out. That is
+// Unpack proves a copy while it arrives, indexes it for indexDir unless that is empty, and writes its file to out. That is
 // whole once the head has been written over its start. The pieces are for passing the copy on.
-func Unpack(state boltfile.State, order Order, in io.Reader, out io.Writer, show func(revision, value []byte), piece func(boltfile.Piece)) (t *Table, head []byte, _ error) {
+func Unpack(state boltfile.State, order Order, in io.Reader, out io.Writer, indexDir string, piece func(boltfile.Piece)) (t *Table, head []byte, _ error) {
 	f, err := boltfile.Arriving(state, in, out, piece)
 	if err != nil {
 		return nil, nil, err
@@ -77,9 +77,9 @@ func Unpack(state boltfile.State, order Order, in io.Reader, out io.Writer, show
 	if err != nil {
 		return nil, nil, err
 	}
-	s.show, s.inKeyOrder = show, !order.OfFile()
+	s.inKeyOrder = !order.OfFile()
 	f.LeavesStay() // an install changes no key
-	t, err = s.finish()
+	t, err = s.finishIndexed(indexDir)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -96,5 +96,5 @@ func (g *Guard) proofOf(path string) (proof, error) {
 	if now, err := os.Stat(path); err == nil && p != nil && os.SameFile(now, p.file) && now.ModTime().Equal(p.file.ModTime()) {
 		return *p, nil
 	}
-	return prove(path, demandOf(path), "")
+	return prove(path, demandOf(path), g.IndexDir)
 }

@@ -61,19 +61,21 @@ func testACopyHasEveryRow(t *testing.T, order Order) {
 
 			var file, again, passedOn bytes.Buffer
 			var pieces []boltfile.Piece
-			shown := 0
-			table, head, err := Unpack(state, order, bytes.NewReader(stream), &file, func(_, _ []byte) { shown++ }, func(p boltfile.Piece) { pieces = append(pieces, p) })
+			table, head, err := Unpack(state, order, bytes.NewReader(stream), &file, t.TempDir(), func(p boltfile.Piece) { pieces = append(pieces, p) })
 			require.NoError(t, err)
 			for _, p := range pieces {
 				again.Write(p.Bytes)
 				again.Write(file.Bytes()[p.At:][:p.Length])
 			}
-			_, _, err = Unpack(state, order, &again, &passedOn, func(_, _ []byte) {}, func(boltfile.Piece) {})
+			_, _, err = Unpack(state, order, &again, &passedOn, "", func(boltfile.Piece) {})
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(file.Bytes(), passedOn.Bytes()))
 			copy(file.Bytes(), head)
 			require.NoError(t, os.WriteFile(to, file.Bytes(), 0o600))
-			require.Equal(t, size[0], shown)
+			indexed, err := table.TakeIndex()
+			require.NoError(t, err)
+			defer indexed.Close()
+			require.EqualValues(t, size[0], indexed.Keys())
 			require.LessOrEqual(t, int64(file.Len()), used+pageBytes)
 			require.Equal(t, boltRows(t, from), boltRows(t, to))
 			read, err := Open(to)
@@ -94,7 +96,7 @@ func testAChangedCopy(t *testing.T, order Order) {
 	defer source.close()
 	state, stream := source.sendCopy(order)
 	unpack := func(stream []byte) error {
-		_, _, err := Unpack(state, order, bytes.NewReader(stream), io.Discard, func(_, _ []byte) {}, func(boltfile.Piece) {})
+		_, _, err := Unpack(state, order, bytes.NewReader(stream), io.Discard, "", func(boltfile.Piece) {})
 		return err
 	}
 	for _, text := range []string{"value0001234", "text-lease.", ownName} {

@@ -67,6 +67,7 @@ func (b *Backend) Defrag() error {
 	if old == nil {
 		return errors.Join(err, os.Remove(c.db.Path()), c.db.Close())
 	}
+	b.ForceCommit()    // which lists the new file's free pages
 	return old.Close() // which waits for its readers
 }
 

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"sync"
 
 	"requorum/internal/core/rows"
 	"requorum/internal/node/boltfile"
+	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/keystore/index"
+	"requorum/internal/node/threads"
 )
 
 // A table may come with the index of its database's keys, which also keeps the key rows' checksums from one start to the next.
@@ -35,8 +38,14 @@ func ScanIndexed(path, dir string) (*Table, error) {
 	return p.table, err
 }
 
-// TakeIndex gives the table's index to its one user. It is nil if the table has none.
-func (t *Table) TakeIndex() *index.Index { return t.index.Swap(nil) }
+// TakeIndex gives the table's index to its one user, once that has been made. No key row may be written before.
+func (t *Table) TakeIndex() (*index.Index, error) {
+	take := t.index
+	if t.index = nil; take == nil {
+		return nil, errors.New("the database was opened without its index of keys")
+	}
+	return take()
+}
 
 // Scanned reports whether every row was read and checked when the table was made.
 func (t *Table) Scanned() bool { return !t.resumed }
@@ -47,21 +56,26 @@ func (s *scan) finishIndexed(dir string) (*Table, error) {
 		return s.finish()
 	}
 	b := index.NewBuilder(dir)
-	defer b.Close()
 	s.show = b.Add
 	t, err := s.finish()
 	if err != nil {
+		b.Close()
 		return nil, err
 	}
-	x, err := b.Finish(func(yield func(rows.Row) bool) {
-		for r := range t.keys.from(keyRow{}) {
-			if !yield(rows.Row{Place: r.place(), Sum: uint32(r.checksum)}) {
-				return
-			}
-		}
+	t.index = sync.OnceValues(func() (*index.Index, error) {
+		defer threads.Toil(1)()
+		return b.Finish(t.keyRows)
 	})
-	t.index.Store(x)
-	return t, err
+	go t.index() //nolint:errcheck // TakeIndex gets the result. Meanwhile a copy can be synced, and its source let go.
+	return t, nil
+}
+
+func (t *Table) keyRows(yield func(rows.Row) bool) {
+	for r := range t.keys.from(keyRow{}) {
+		if !yield(rows.Row{Place: r.place(), Sum: uint32(r.checksum)}) {
+			return
+		}
+	}
 }
 
 // resume makes a table from the index in dir. It returns nil if there is none that fits, and then leaves none.
@@ -76,6 +90,9 @@ func resume(path string, want demand, dir string) (t *Table) {
 			s, err := beginScan(f, want)
 			if err == nil {
 				t, err = s.table, s.resume(x)
+			}
+			if err == nil {
+				err = f.CheckFreePages()
 			}
 			return err
 		})
@@ -123,6 +140,23 @@ func (s *scan) resume(x *index.Index) error {
 	t.digest.History, t.digest.Swept, t.resumed = s.stored.History, s.stored.Swept, true
 	t.noteAccounts()
 	t.largest.Store(x.Largest())
-	t.index.Store(x)
+	t.index = func() (*index.Index, error) { return x, nil }
 	return nil
+}
+
+const (
+	// QuickStartAbove is the size from which a database keeps what spares a start its scan. A smaller one is read in a moment.
+	QuickStartAbove = 16 << 20
+	// mostListed bounds the free pages that each commit lists, at 8 bytes each.
+	mostListed = 256 << 10
+)
+
+// StartsQuickly reports whether a start will probably read only a little of a database, whose index is in dir.
+func StartsQuickly(path, dir string) bool { return index.Exists(dir) && boltfile.ListsFreePages(path) }
+
+// chooseFreeList has the next commit save the list of free pages if that pays. It needs the batch's lock.
+func (b *Backend) chooseFreeList() {
+	tx, _ := etcdhooks.OpenBatch(b.Backend)
+	stats := tx.DB().Stats()
+	tx.DB().NoFreelistSync = tx.Size() < QuickStartAbove || stats.FreePageN+stats.PendingPageN > mostListed
 }

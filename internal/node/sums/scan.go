@@ -186,10 +186,13 @@ func CanResum(path string) bool { return scrub(path, ignored) == nil }
 func scrub(path string, want demand) error {
 	return boltfile.View(path, func(f *boltfile.File) error {
 		s, err := beginScan(f, want)
-		if err != nil {
-			return err
+		if err == nil {
+			err = s.keys(context.Background(), nil)
 		}
-		return s.keys(context.Background(), nil)
+		if err == nil {
+			err = f.CheckFreePages()
+		}
+		return err
 	})
 }
 

@@ -11,11 +11,14 @@ import (
 
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/boltfile"
 	"requorum/internal/node/etcdhooks"
 )
 
@@ -29,6 +32,12 @@ type Guard struct {
 	Admit func(*Table) error
 	// Cramped, if set, reports whether the disk can't spare so many bytes.
 	Cramped func(bytes int64) bool
+	// NewStore, if set, makes the store that takes the place of etcd's, and its index is saved in IndexDir.
+	// The server must then be the only one in its process.
+	NewStore func(*Backend, lease.Lessor) (mvcc.WatchableKV, error)
+	IndexDir string
+	// Installing, if set, is given a snapshot's database before any of its keys can change.
+	Installing func(*Backend)
 
 	path    string
 	server  *etcdserver.EtcdServer
@@ -46,36 +55,84 @@ type Guard struct {
 func (g *Guard) Backend() *Backend { return g.current.Load() }
 
 // NewServer is etcdhooks.NewServer for a database that must prove itself. The proof runs beside
-// etcd's own pass over the keys, and has ended before the server can be started.
+// etcd's boot, and has ended before the server can be started.
 func (g *Guard) NewServer(c config.ServerConfig) (_ *etcdserver.EtcdServer, err error) {
 	g.path = c.BackendPath()
 	want := demandOf(g.path)
 	if want != required {
 		adoptReceived(c.SnapDir())
 	}
-	file, finish, err := open(g.path, want, "")
-	g.must(err)
-	proved := make(chan *proof)
-	go func() {
-		t, err := finish()
-		g.must(err) // at once, since etcd may never get through a damaged file
-		proved <- &proof{file, t}
-	}()
-	if g.server, err = etcdhooks.NewServer(c); err == nil {
-		etcdhooks.PauseCompactor(g.server)
-		etcdhooks.ForgetCompactionHashes(g.server)
-	}
+	proved := g.beginProof(want)
+	g.server, err = g.boot(c)
 	p := <-proved
 	if err != nil {
 		return nil, err
 	}
 	b := g.wrap(g.server.Backend(), p)
-	etcdhooks.UseBackend(g.server, b, func(raw backend.Backend) backend.Backend { return g.wrap(raw, g.received.Swap(nil)) })
+	if err := g.giveStore(b); err != nil {
+		return nil, err
+	}
+	etcdhooks.UseBackend(g.server, b, g.install)
 	g.CheckSnapshots()
-	if b.digest.Swept < b.compacted {
+	if g.NewStore == nil && b.digest.Swept < b.compacted {
 		err = etcdhooks.ResumeCompaction(g.server, int64(b.digest.Swept), int64(b.compacted))
 	}
 	return g.server, errors.Join(err, writeRequired(g.path))
+}
+
+// beginProof does the part of the proof that must come before etcd opens the file. With an index that fits, that is all of it.
+func (g *Guard) beginProof(want demand) <-chan *proof {
+	proved := make(chan *proof, 1)
+	if file, err := os.Stat(g.path); err == nil && g.IndexDir != "" {
+		if t := resume(g.path, want, g.IndexDir); t != nil {
+			proved <- &proof{file, t}
+			return proved
+		}
+	}
+	file, finish, err := open(g.path, want, g.IndexDir)
+	g.must(err)
+	go func() {
+		t, err := finish()
+		g.must(err) // at once, since etcd may never get through a damaged file
+		proved <- &proof{file, t}
+	}()
+	return proved
+}
+
+func (g *Guard) boot(c config.ServerConfig) (*etcdserver.EtcdServer, error) {
+	if g.NewStore == nil {
+		s, err := etcdhooks.NewServer(c)
+		if err == nil {
+			etcdhooks.PauseCompactor(s)
+		}
+		return s, err
+	}
+	if boltfile.ListsFreePages(g.path) { // so bbolt will not walk the file
+		defer etcdhooks.MapLazily()()
+		defer etcdhooks.KeepFreePages()()
+	}
+	return etcdhooks.NewServerWithoutStore(c)
+}
+
+func (g *Guard) giveStore(b *Backend) error {
+	if g.NewStore == nil {
+		etcdhooks.ForgetCompactionHashes(g.server)
+		etcdhooks.PointStore(g.server, b)
+		return nil
+	}
+	store, err := g.NewStore(b, *etcdhooks.Lessor(g.server))
+	if err != nil {
+		return err
+	}
+	return etcdhooks.UseStore(g.server, store)
+}
+
+func (g *Guard) install(raw backend.Backend) backend.Backend {
+	b := g.wrap(raw, g.received.Swap(nil))
+	if g.Installing != nil {
+		g.Installing(b)
+	}
+	return b
 }
 
 // CheckSnapshots puts the guard before the server's Raft node. Whoever replaces that node must call
@@ -104,7 +161,7 @@ func adoptReceived(dir string) {
 // a boot finishes an interrupted install, and a later snapshot can arrive before an earlier is installed.
 func (g *Guard) wrap(raw backend.Backend, p *proof) *Backend {
 	if now, err := os.Stat(g.path); err != nil || p == nil || !os.SameFile(now, p.file) {
-		again, err := prove(g.path, required, "")
+		again, err := prove(g.path, required, g.IndexDir)
 		g.must(err)
 		p = &again
 	}

@@ -53,6 +53,7 @@ func (b *Backend) snapshot() snapshot {
 	size := int64(tx.DB().Info().PageSize)
 	meta := make(firstBytes, 0, boltfile.MetaPages*size)
 	_, _ = tx.WriteTo(&meta) // which stops once it is full, before anything is read
+	boltfile.ForgetFreePages(meta)
 	s := snapshot{b, applied, swept, boltfile.State{PageSize: size, Root: uint64(tx.Cursor().Bucket().Root()), Pages: uint64(tx.Size() / size)}, meta, file, etcds.Close}
 	if own, done, err := b.files.share(file); err == nil { // or else a defragmentation waits for it
 		end := etcdhooks.Unmap(etcds)

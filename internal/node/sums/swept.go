@@ -4,9 +4,8 @@ import (
 	"iter"
 	"sync"
 
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
-
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/keystore/index"
 )
 
 // survivors is the sum of the rows before a compaction's revision that it will leave. Finding them takes seconds, so it is kept.
@@ -16,9 +15,9 @@ type survivors struct {
 	sum total
 }
 
-// KeysOnceSwept is what KeysThrough will be when the compaction under way has ended. live yields the row
-// of each key as of a revision. It is nil if another compaction has overtaken it.
-func (t *Table) KeysOnceSwept(revision fleet.Revision, live func(at int64) iter.Seq[mvcc.Revision]) *KeySum {
+// KeysOnceSwept is what KeysThrough will be when the compaction under way has ended. live yields the entry
+// of each key as of a revision. No later compaction may begin to delete rows during the call, unless this one has ended. It is nil if another compaction has overtaken it.
+func (t *Table) KeysOnceSwept(revision fleet.Revision, live func(at fleet.Revision) iter.Seq[*index.Entry]) *KeySum {
 	left := &t.survivors
 	left.mu.Lock()
 	defer left.mu.Unlock()
@@ -30,9 +29,9 @@ func (t *Table) KeysOnceSwept(revision fleet.Revision, live func(at int64) iter.
 	}
 	if left.of != compacted {
 		left.of, left.sum = compacted, total{}
-		for at := range live(int64(compacted)) {
+		for at := range live(compacted) {
 			t.mu.RLock()
-			if r, found := t.keys.find(keyRow{revision: fleet.Revision(at.Main), part: uint32(at.Sub)}); found && r.revision < compacted {
+			if r, found := t.keys.find(keyRow{revision: at.Revision, part: at.Part}); found && r.revision < compacted {
 				left.sum.add(r.checksum)
 			}
 			t.mu.RUnlock()

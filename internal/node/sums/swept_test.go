@@ -3,16 +3,19 @@ package sums
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.uber.org/zap"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/keystore/index"
 )
 
 func TestTheKeysThatACompactionWillLeaveAreKnownWhileItRuns(t *testing.T) {
@@ -36,11 +39,26 @@ func TestTheKeysThatACompactionWillLeaveAreKnownWhileItRuns(t *testing.T) {
 		s, _, _ := history(time.Hour, value)
 		db := s.backend.(*Backend)
 		require.Nil(t, db.KeysThrough(through))
-		got := db.KeysOnceSwept(through, func(at int64) iter.Seq[mvcc.Revision] {
-			s.compact(at + 1) // as a tenant does who compacts more often than this takes
-			return etcdhooks.LiveRows(s.WatchableKV, at)
+		got := db.KeysOnceSwept(through, func(at fleet.Revision) iter.Seq[*index.Entry] {
+			s.compact(int64(at) + 1) // as a tenant does who compacts more often than this takes
+			return maps.Values(s.entriesAsOf(at))
 		})
 		require.True(t, got.Comparable(want))
 		require.Equal(t, value == "wrong", got.Differs(want), fmt.Sprint(got, want))
 	}
+}
+
+// entriesAsOf has the entry of each key that exists at a revision.
+func (s *store) entriesAsOf(at fleet.Revision) map[string]*index.Entry {
+	all := map[string]*index.Entry{}
+	s.write(func(tx backend.BatchTx) {
+		require.NoError(s.t, tx.UnsafeForEach(schema.Key, func(name, value []byte) error {
+			if e := index.Parse(name, value); e.Revision <= at {
+				all[string(e.Key)] = &e
+			}
+			return nil
+		}))
+	})
+	maps.DeleteFunc(all, func(_ string, e *index.Entry) bool { return e.Deleted })
+	return all
 }

@@ -20,8 +20,8 @@ var keyName, metaName, leaseName = schema.Key.String(), schema.Meta.String(), sc
 // Table has the checksum of each row that a database should hold. It does no I/O.
 type Table struct {
 	survivors survivors
-	// index is set until it is taken, if the table was made with one. resumed is set if the table was made from it.
-	index   atomic.Pointer[index.Index]
+	// index waits for the table's index to be made. It is set until that is taken. resumed is set if the table was made from it.
+	index   func() (*index.Index, error)
 	resumed bool
 
 	mu     sync.RWMutex

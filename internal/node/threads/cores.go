@@ -20,7 +20,7 @@ const (
 	hurryFor = 3 * time.Second
 	// hurriedCores are enough for a zone's recoveries. With more, work waits on threads that have yet to be woken.
 	hurriedCores = 8
-	// By burstOver a member has committed what a burst wrote. Collecting more than a smallHeap would be a burst of its own.
+	// By burstOver a member has committed what a burst wrote. Collecting more than a smallHeap of pointers would be a burst of its own.
 	burstOver, smallHeap = 3 * time.Second, 32 << 20
 )
 
@@ -64,9 +64,10 @@ func (c Cores) Fit(ctx context.Context) {
 
 // giveBack frees the garbage of a burst, which a quiet process would keep for minutes.
 func giveBack() {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	if live[0].Value.Uint64() < smallHeap {
+	// The part that has pointers counts garbage too, so it is only another bound. A large database's checksums have none.
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(heap)
+	if min(heap[0].Value.Uint64(), heap[1].Value.Uint64()) < smallHeap {
 		debug.FreeOSMemory()
 	}
 }

@@ -71,6 +71,9 @@ func (m Dir) WAL() string  { return filepath.Join(string(m), "wal") }
 func (m Dir) Snap() string { return filepath.Join(string(m), "snap") }
 func (m Dir) DB() string   { return filepath.Join(m.Snap(), "db") }
 
+// Index is the directory of the database's index of keys. It is only a cache, and etcd does not look there.
+func (m Dir) Index() string { return filepath.Join(string(m), "index") }
+
 // Incoming is a database that a leader sent, and that etcd has yet to move into place.
 func (m Dir) Incoming(at fleet.Index) string {
 	return filepath.Join(m.Snap(), fmt.Sprintf("%016x.snap.db", uint64(at)))

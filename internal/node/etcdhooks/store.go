@@ -1,0 +1,76 @@
+package etcdhooks
+
+import (
+	"sync"
+
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+)
+
+// A server makes etcd's own store as it boots, and that reads every row. So it is shown an empty bucket in place of the keys,
+// and is then closed. All else boots on the real database.
+
+type emptyBucket struct{}
+
+const emptyName = "requorum.empty"
+
+func (emptyBucket) ID() backend.BucketID    { return 201 } // far from any of etcd's
+func (emptyBucket) Name() []byte            { return []byte(emptyName) }
+func (emptyBucket) String() string          { return emptyName }
+func (emptyBucket) IsSafeRangeBucket() bool { return true }
+
+// NewServerWithoutStore is NewServer for a server that UseStore will give a store. Nothing else in the process may use
+// schema.Key meanwhile. The database must show no unfinished compaction, or etcd would finish it on the empty bucket.
+func NewServerWithoutStore(c config.ServerConfig) (*etcdserver.EtcdServer, error) {
+	keys, retention := schema.Key, c.AutoCompactionRetention
+	schema.Key, c.AutoCompactionRetention = emptyBucket{}, 0 // a compactor would keep etcd's store
+	s, err := NewServer(c)
+	if schema.Key = keys; err != nil {
+		return nil, err
+	}
+	s.Cfg.AutoCompactionRetention = retention
+	batch := s.Backend().BatchTx()
+	batch.LockOutsideApply()
+	WithoutCommit(s.Backend(), func() { batch.UnsafeDeleteBucket(emptyBucket{}) })
+	batch.Unlock()
+	return s, s.KV().Close()
+}
+
+// UseStore gives a store to a server from NewServerWithoutStore, and to its parts. Call it just before UseBackend.
+// The compactor is paused until the server leads.
+func UseStore(s *etcdserver.EtcdServer, store mvcc.WatchableKV) error {
+	*field[mvcc.WatchableKV](s, "kv") = store
+	hasher := field[etcdserver.Hasher](s, "corruptionChecker", "hasher")
+	*hasher = storesHasher{store.HashStorage(), serversHasher{*hasher}}
+	if s.Cfg.AutoCompactionRetention == 0 {
+		return nil
+	}
+	compactor, err := v3compactor.New(s.Logger(), s.Cfg.AutoCompactionMode, s.Cfg.AutoCompactionRetention, store, s)
+	if err == nil {
+		compactor.Pause()
+		compactor.Run()
+		*field[v3compactor.Compactor](s, "compactor") = compactor
+	}
+	return err
+}
+
+// storesHasher has the store's methods, since those are embedded less deeply, and the server's for the rest.
+type (
+	serversHasher struct{ etcdserver.Hasher }
+	storesHasher  struct {
+		mvcc.HashStorage
+		serversHasher
+	}
+)
+
+// PointStore has etcd's own store read and write through b. Call it just before UseBackend.
+func PointStore(s *etcdserver.EtcdServer, b backend.Backend) {
+	mu := field[sync.RWMutex](s.KV(), "store", "mu") // the compactor is already reading the revision
+	mu.Lock()
+	defer mu.Unlock()
+	*field[backend.Backend](s.KV(), "store", "b") = b
+}

@@ -1,8 +1,12 @@
 package boltfile
 
 import (
+	"errors"
 	"hash/fnv"
 	"math"
+	"os"
+
+	"golang.org/x/sys/unix"
 )
 
 // A commit may save the list of free pages. To open a file that has none, bbolt reads every page of its tree.
@@ -58,7 +62,7 @@ func (f *File) CheckFreePages() error {
 		id := native.Uint64(list)
 		if id <= last || id >= f.Pages || id >= first && id < first+pages {
 			return malformed
-		} else if f.used[id/64]&(1<<(id%64)) != 0 {
+		} else if f.isUsed(id) {
 			return damaged("page %d of the database is in use, and is listed as free", id)
 		}
 		last = id
@@ -70,9 +74,68 @@ func (f *File) CheckFreePages() error {
 // so a copy that is to be trusted must not bring one.
 func ForgetFreePages(metaPages []byte) {
 	for at := 0; at < len(metaPages); at += len(metaPages) / MetaPages {
-		b, sum := metaPages[at+pageHeadBytes:], fnv.New64a()
-		native.PutUint64(b[freeListAt:], noFreeList)
-		sum.Write(b[:56])
-		native.PutUint64(b[56:], sum.Sum64())
+		native.PutUint64(metaPages[at+pageHeadBytes+freeListAt:], noFreeList)
+		sealMeta(metaPages[at:])
 	}
+}
+
+// SaveFreePages commits a list of the pages that no walk has used, to a file from Open that has no list. Every bucket must have been
+// walked to its end, and nothing else may write to the file. bbolt would make the same list, but by reading a page at a time.
+//
+// The list goes after the last page, and only then is the older meta page replaced. So a crash leaves the last commit or this one.
+func (f *File) SaveFreePages() error {
+	if page, err := f.freeListPage(); err != nil || page != noFreeList {
+		return err
+	}
+	var free []byte
+	for id := uint64(MetaPages); id < f.Pages; id++ {
+		if !f.isUsed(id) {
+			free = native.AppendUint64(free, id)
+		}
+	}
+	const start = pageHeadBytes + 8 // in the form for long lists, whose count comes first
+	pages := (int64(start+len(free))-1)/f.PageSize + 1
+	list := make([]byte, pages*f.PageSize)
+	native.PutUint64(list, f.Pages)
+	native.PutUint16(list[8:], freeListPage)
+	native.PutUint16(list[10:], math.MaxUint16)
+	native.PutUint32(list[12:], uint32(pages-1))
+	native.PutUint64(list[pageHeadBytes:], uint64(len(free)/8))
+	copy(list[start:], free)
+
+	next := State{f.PageSize, f.Root, f.Pages + uint64(pages), f.TxID + 1}
+	meta := make([]byte, f.PageSize)
+	writeMeta(meta, next, f.Pages)
+
+	out, err := os.OpenFile(f.file.Name(), os.O_WRONLY|unix.O_DSYNC, 0)
+	if err != nil {
+		return err
+	}
+	if _, err = out.WriteAt(list, f.Bytes()); err == nil {
+		_, err = out.WriteAt(meta, int64(next.TxID%MetaPages)*f.PageSize)
+	}
+	return errors.Join(err, out.Close())
+}
+
+func (f *File) isUsed(id uint64) bool { return f.used[id/64]&(1<<(id%64)) != 0 }
+
+// writeMeta fills in the meta page of a commit.
+func writeMeta(page []byte, s State, freeList uint64) {
+	native.PutUint64(page, s.TxID%MetaPages)
+	native.PutUint16(page[8:], metaPage)
+	b := page[pageHeadBytes:]
+	native.PutUint32(b, magic)
+	native.PutUint32(b[4:], version)
+	native.PutUint32(b[8:], uint32(s.PageSize))
+	native.PutUint64(b[16:], s.Root)
+	native.PutUint64(b[freeListAt:], freeList)
+	native.PutUint64(b[40:], s.Pages)
+	native.PutUint64(b[48:], s.TxID)
+	sealMeta(page)
+}
+
+func sealMeta(page []byte) {
+	b, sum := page[pageHeadBytes:], fnv.New64a()
+	sum.Write(b[:56])
+	native.PutUint64(b[56:], sum.Sum64())
 }

@@ -1,7 +1,6 @@
 package boltfile
 
 import (
-	"hash/fnv"
 	"io"
 	"maps"
 	"slices"
@@ -96,24 +95,11 @@ func (f *File) Finish(buckets map[string]Bucket) (head []byte, _ error) {
 
 func headOf(s State) []byte {
 	head := make([]byte, headPages*s.PageSize)
-	for id := range uint64(headPages) {
-		page := head[int64(id)*s.PageSize:]
-		native.PutUint64(page, id)
-		if id == MetaPages {
-			native.PutUint16(page[8:], freeListPage)
-			continue
-		}
-		native.PutUint16(page[8:], metaPage)
-		b, sum := page[pageHeadBytes:], fnv.New64a()
-		native.PutUint32(b, magic)
-		native.PutUint32(b[4:], version)
-		native.PutUint32(b[8:], uint32(s.PageSize))
-		native.PutUint64(b[16:], s.Root)
-		native.PutUint64(b[32:], MetaPages)
-		native.PutUint64(b[40:], s.Pages)
-		native.PutUint64(b[48:], id)
-		sum.Write(b[:56])
-		native.PutUint64(b[56:], sum.Sum64())
+	for s.TxID = range uint64(MetaPages) {
+		writeMeta(head[int64(s.TxID)*s.PageSize:], s, MetaPages)
 	}
+	list := head[MetaPages*s.PageSize:]
+	native.PutUint64(list, MetaPages)
+	native.PutUint16(list[8:], freeListPage)
 	return head
 }

@@ -1,6 +1,7 @@
 package etcddir
 
 import (
+	"os"
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,10 @@ import (
 // machine's link to its disks, waits behind them.
 const prefetchers, prefetchChunk = 4, 1 << 20
 
+// A database over prefetchUpTo is left to its member's scan, which reads at the disk's speed. With a short cache, whatever was
+// fetched far ahead of that scan would be read twice.
+const prefetchUpTo = 256 << 20
+
 // Prefetch reads what a start needs of a directory into the page cache, to hide a cold boot. Run it beside the boot: etcd
 // faults its database in from one thread, which leaves most of a disk's queue empty.
 func Prefetch(dataDir string) error {
@@ -22,7 +27,7 @@ func Prefetch(dataDir string) error {
 	if err != nil {
 		return err
 	}
-	if sums.StartsQuickly(m.DB(), m.Index()) {
+	if info, err := os.Stat(m.DB()); err == nil && info.Size() > prefetchUpTo || sums.StartsQuickly(m.DB(), m.Index()) {
 		return prefetch(pathsOf(m, names))
 	}
 	return prefetch(append(pathsOf(m, names), m.DB())) // the log first, since the checks before a start wait for it

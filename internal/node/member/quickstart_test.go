@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -108,4 +109,27 @@ func TestASnapshotBringsNoListOfFreePages(t *testing.T) {
 	require.NoError(t, errOf(file.ReadFrom(stream.Snapshot)))
 	require.NoError(t, sums.Scrub(file.Name()))
 	require.False(t, boltfile.ListsFreePages(file.Name()))
+}
+
+// Release 0.1 saves no list of free pages.
+func TestAStartThatMustFindTheFreePagesLeavesASoundFile(t *testing.T) {
+	t.Parallel()
+	c, p := withSavedIndex(t)
+	p.kill()
+	path := walfile.Locate(p.dataDir()).DB()
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	boltfile.ForgetFreePages(content[:boltfile.MetaPages*os.Getpagesize()])
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+
+	serve(time.Hour, p.run())
+	require.Equal(t, rightValue, c.get(p.client(), "account"))
+	p.bury(p.client())
+	p.awaitQuickStart()
+	p.kill()
+	require.NoError(t, sums.Scrub(path))
+	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true})
+	require.NoError(t, err)
+	defer db.Close()
+	require.NoError(t, db.View(func(tx *bbolt.Tx) error { return <-tx.Check() }))
 }

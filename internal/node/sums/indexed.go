@@ -160,3 +160,29 @@ func (b *Backend) chooseFreeList() {
 	stats := tx.DB().Stats()
 	tx.DB().NoFreelistSync = tx.Size() < QuickStartAbove || stats.FreePageN+stats.PendingPageN > mostListed
 }
+
+// scanAndList is for a large database that has a digest and no list of free pages, as one that release 0.1 ran on. The scan
+// that proves it also finds those pages. bbolt would otherwise read the file a second time, and a page at a time if the cache is short.
+// It returns nil for any other database.
+func scanAndList(path string, want demand, dir string) (*Table, error) {
+	f, err := boltfile.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if f.Bytes() < QuickStartAbove || boltfile.ListsFreePages(path) {
+		return nil, nil
+	}
+	s, err := beginScan(f, want)
+	if err != nil || s.stored == nil {
+		return nil, err
+	}
+	t, err := s.finishIndexed(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.SaveFreePages(); err != nil { // as on a full disk
+		slog.Warn("the database's free pages could not be listed, so bbolt will look for them", "err", err)
+	}
+	return t, nil
+}

@@ -80,11 +80,15 @@ func (g *Guard) NewServer(c config.ServerConfig) (_ *etcdserver.EtcdServer, err 
 	return g.server, errors.Join(err, writeRequired(g.path))
 }
 
-// beginProof does the part of the proof that must come before etcd opens the file. With an index that fits, that is all of it.
+// beginProof does the part of the proof that must come before etcd opens the file. For a large database that is usually all of it.
 func (g *Guard) beginProof(want demand) <-chan *proof {
 	proved := make(chan *proof, 1)
 	if file, err := os.Stat(g.path); err == nil && g.IndexDir != "" {
-		if t := resume(g.path, want, g.IndexDir); t != nil {
+		t, err := scanAndList(g.path, want, g.IndexDir)
+		if g.must(err); t == nil {
+			t = resume(g.path, want, g.IndexDir)
+		}
+		if t != nil {
 			proved <- &proof{file, t}
 			return proved
 		}

@@ -22,6 +22,8 @@ type content struct {
 	// dir is where a run that is being written gets its file, and spillAt is how long rest must be to go there.
 	dir     string
 	spillAt int
+	// writing is set while the file is open for writing. It has its name for just as long.
+	writing bool
 }
 
 func newContent(dir string) *content { return &content{dir: dir, spillAt: heldBytes} }
@@ -42,18 +44,28 @@ func (c *content) append(b []byte) {
 	runtime.Gosched() // a long merge would otherwise keep its thread for 10 ms at a time
 }
 
-// spill writes to a file with no name, so that nothing is left behind however its index ends.
 func (c *content) spill() (err error) {
 	if c.file == nil {
 		if c.file, err = createScratch(c.dir); err != nil {
 			return err
 		}
-		if err := os.Remove(c.file.Name()); err != nil {
-			return err
-		}
+		c.writing = true
 	}
 	_, err = c.file.WriteAt(c.rest, c.filed)
 	return err
+}
+
+// finish ends the writing. The file is then kept only for reading and with no name, so nothing is left behind however its index ends.
+// It can't lose its name sooner: an agent takes a deleted file that its member writes to for a lost volume, and kills the member.
+func (c *content) finish() {
+	c.rest = slices.Clone(c.rest) // which drops its spare room
+	if !c.writing {
+		return
+	}
+	if reading, err := os.Open(c.file.Name()); err == nil { // or else it stays as it is until it is closed
+		c.close()
+		c.file = reading
+	}
 }
 
 func createScratch(dir string) (*os.File, error) {
@@ -98,8 +110,13 @@ func openContent(path string) (*content, error) {
 	return &content{rest: whole}, err
 }
 
+// close may be repeated. Nothing is lost if it fails, and the next start removes a file that is left.
 func (c *content) close() {
 	if c.file != nil {
-		_ = c.file.Close() // it was only read, or has no name
+		_ = c.file.Close()
+	}
+	if c.writing {
+		_ = os.Remove(c.file.Name())
+		c.writing = false
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/rows"
+	"requorum/internal/lab/slow"
 )
 
 // The store's tests compare the index with etcd's on small databases. These have ones that need files and several batches.
@@ -69,15 +71,19 @@ func (h history) rows(yield func(rows.Row) bool) {
 	}
 }
 
-// build gives the rows to a builder in no order.
-func (h history) build(t testing.TB, dir string) *Index {
-	b := NewBuilder(dir)
+// addTo gives the rows to a builder in no order.
+func (h history) addTo(t testing.TB, b *Builder) {
 	for _, i := range rand.Perm(len(h)) {
 		e := h[i]
 		value, err := proto.Marshal(&mvccpb.KeyValue{Key: e.Key, CreateRevision: int64(e.Created), Version: e.Version, Value: []byte("v"), Lease: e.Lease})
 		require.NoError(t, err)
 		b.Add(Name(e.Place, e.Deleted), value)
 	}
+}
+
+func (h history) build(t testing.TB, dir string) *Index {
+	b := NewBuilder(dir)
+	h.addTo(t, b)
 	x, err := b.Finish(h.rows)
 	require.NoError(t, err)
 	t.Cleanup(x.Close)
@@ -127,6 +133,7 @@ func (h history) expect(t *testing.T, x *Index, revisions ...fleet.Revision) {
 func same(a, b Entry) bool { return bytes.Equal(a.Key, b.Key) && a.checksum() == b.checksum() }
 
 func TestABuiltIndexIsTheSameAsOneThatGrew(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	h := randomHistory(2*batchEntries + 1000)
 	var doomed [][][]byte
@@ -239,4 +246,32 @@ func TestAnEntryThatChangesInMemoryGivesNoWrongAnswer(t *testing.T) {
 	x.recents[0].heads[0].Load().Version++
 	x.Cut(h.last())
 	require.ErrorIs(t, x.Checkpoint(t.Context()), ErrDamaged, "it would have been saved")
+}
+
+// An agent kills a member that has a deleted file open for writing, since that is how it knows that a volume has been taken away.
+func TestNoDeletedFileIsOpenForWriting(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	expectNone := func() {
+		links, _ := filepath.Glob("/proc/self/fd/*")
+		for _, link := range links {
+			mode, err := os.Lstat(link) // a link's permissions are the mode that its file was opened in
+			if path, _ := os.Readlink(link); err == nil && strings.HasPrefix(path, dir) && mode.Mode()&0o200 != 0 {
+				require.NotContains(t, path, "(deleted)")
+			}
+		}
+	}
+	h := randomHistory(batchEntries + 1)
+	b := NewBuilder(dir)
+	h.addTo(t, b)
+	require.NotNil(t, b.scratch.file)
+	expectNone()
+	x, err := b.Finish(h.rows)
+	require.NoError(t, err)
+	defer x.Close()
+	require.NotNil(t, x.runs[0].content.file)
+	expectNone()
+	left, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	require.Empty(t, left, "an index that is never used would leave them behind")
 }

@@ -29,7 +29,7 @@ func newRunWriter(dir string) *runWriter {
 func (w *runWriter) end(of span, after fleet.Revision, s state) *run {
 	h := heading{of, after, s, w.keys.entries, w.rows.items, w.keys.end(), w.leased.end(), w.rows.end(), w.deaths.end()}
 	w.out.append(h.footer())
-	w.out.rest = slices.Clone(w.out.rest) // which drops its spare room
+	w.out.finish()
 	return &run{heading: h, content: w.out}
 }
 

@@ -39,6 +39,8 @@ type side struct {
 	pace Pace
 	// onCommit, if set, is called before each commit.
 	onCommit func()
+	// batchLimit is how many changes make a commit.
+	batchLimit int
 
 	mvcc.WatchableKV
 	db      *sums.Backend
@@ -47,7 +49,7 @@ type side struct {
 }
 
 func newSide(t testing.TB, pace Pace) *side {
-	s := &side{t: t, dir: t.TempDir(), pace: pace}
+	s := &side{t: t, dir: t.TempDir(), pace: pace, batchLimit: 50}
 	db, err := bbolt.Open(s.path(), 0o600, &bbolt.Options{NoSync: true})
 	require.NoError(t, err)
 	require.NoError(t, db.Close())
@@ -69,7 +71,7 @@ func (s *side) open(prove func(path, indexDir string) (*sums.Table, error)) *sum
 	table, err := prove(s.path(), s.indexDir())
 	require.NoError(s.t, err)
 	config := backend.DefaultBackendConfig(zap.NewNop())
-	config.Path, config.UnsafeNoFsync, config.BatchLimit, config.BatchInterval = s.path(), true, 50, time.Hour
+	config.Path, config.UnsafeNoFsync, config.BatchLimit, config.BatchInterval = s.path(), true, s.batchLimit, time.Hour
 	config.BackendFreelistType = bbolt.FreelistMapType
 	config.Hooks = backend.NewHooks(func(backend.UnsafeReadWriter) {
 		if s.onCommit != nil {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"requorum/internal/lab/slow"
 )
 
 // image is what a power cut would leave.
@@ -65,6 +67,7 @@ func between(c caller, before, after files) []files {
 }
 
 func TestAPowerCutAtAnyWriteLeavesAnIndexThatFits(t *testing.T) {
+	slow.Test(t)
 	eachSeed(t, 2, func(t *testing.T, c caller) {
 		images := imagesOf(t, c)
 		reference, restarted, midSweep := newSide(t, Pace{}), newSide(t, hasty), 0

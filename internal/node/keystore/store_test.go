@@ -217,6 +217,7 @@ func TestWorkRisesWithEachKeyOfALongEntry(t *testing.T) {
 // Each revision moves an amount between two keys, so the keys add up to nothing at every revision.
 func TestReadersSeeWholeRevisionsWhileAllElseGoesOn(t *testing.T) {
 	slow.Test(t)
+	slow.Test(t)
 	t.Parallel()
 	const keys, writes = 40, 3000
 	s, donor := ours(t), etcds(t)

@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/boltfile"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
@@ -84,6 +85,7 @@ func TestAMemberRebuildsAnIndexThatIsDamaged(t *testing.T) {
 }
 
 func TestACopyAndADefragmentedDatabaseStartQuicklyToo(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, source := withSavedIndex(t)
 	joiner := c.create(fleet.AsEmpty).run()

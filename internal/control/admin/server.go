@@ -214,7 +214,7 @@ func (s *Server) history(ctx context.Context, name fleet.ClusterName) (api.Histo
 		return api.History{}, err
 	}
 	certificates, err := s.Store.Certificates(ctx, name)
-	return api.History{Record: record.Cluster, Certificates: certificates}, err
+	return api.History{FleetVersion: s.Store.FleetVersion(), Record: record.Cluster, Certificates: certificates}, err
 }
 
 func (s *Server) admitTenant(ctx context.Context, req api.TenantRequest) (api.TenantReply, error) {

@@ -55,6 +55,7 @@ func (m *member) controlCalls() http.Handler {
 	mux.Handle("GET /metrics", metricsHandler())
 	api.Hash.Handle(mux, m.hash)
 	api.SumRows.Handle(mux, m.sumRows)
+	api.SumAndScrub.Handle(mux, m.sumAndScrub)
 	api.HandleNews(mux, m.readiness, func() bool { return m.isBooted() && m.node.leads() }, m.lostAddresses, m.gate.Changed)
 	api.AskToRedial.Handle(mux, m.askToRedial)
 	api.InviteToRedial.Handle(mux, m.inviteToRedial)

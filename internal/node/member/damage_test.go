@@ -27,6 +27,8 @@ import (
 	"requorum/internal/node/sums"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
+	"requorum/internal/wire/rpc"
 )
 
 const rightValue, wrongValue = "amount=1000", "amount=9000"
@@ -130,6 +132,10 @@ func TestAValueThatRotsUnderARunningMemberIsNeverUsed(t *testing.T) {
 			}
 			defer stream.Close()
 			return errOf(io.Copy(io.Discard, stream))
+		},
+		"a person's comparison": func(ctx context.Context, p *process, _ *clientv3.Client, _ pb.KVClient) error {
+			admin := rpc.NewClient(p.c.issue(pki.Admin, "admin"), pki.Member)
+			return errOf(api.SumAndScrub.Call(ctx, admin, p.Address.Control, api.HashRequest{Identity: p.Identity}))
 		},
 		"the operator's comparison": func(ctx context.Context, p *process, _ *clientv3.Client, _ pb.KVClient) error {
 			return errOf(api.Hash.Call(ctx, p.c.operator, p.Address.Control, api.HashRequest{Identity: p.Identity}))

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"hash/maphash"
 	"log/slog"
@@ -27,8 +26,6 @@ import (
 const (
 	// scrubLife is how long a scrub counts. It outlasts the wait for the other voters' scrubs, and ends before the routine comparison.
 	scrubLife = 3 * time.Hour
-	// A comparison waits briefScrub for the scrub of a database of up to smallDatabase, so that most need only one.
-	briefScrub, smallDatabase = 2 * time.Second, 64 << 20
 	// scrubPoll is how often a scrub looks whether its machine's turn is free.
 	scrubPoll = 100 * time.Millisecond
 )
@@ -92,6 +89,11 @@ func (m *member) scrubInTurn(ctx context.Context, db *sums.Backend) error {
 	}
 	defer turn.End()
 	defer endTurnIfHung(turn, db.Size())()
+	return m.scrubNow(ctx, db)
+}
+
+// scrubNow checks every row and the index.
+func (m *member) scrubNow(ctx context.Context, db *sums.Backend) error {
 	defer threads.Toil(1)()
 	began, paced := time.Now(), m.background()
 	names := rowNames{seed: maphash.MakeSeed(), through: fleet.Revision(m.node.store.Rev())}
@@ -145,34 +147,4 @@ func (r *rowNames) haveAllOf(survey keystore.Survey) bool {
 		last = append(last[:0], e.Key...)
 	}
 	return true
-}
-
-// sumRows answers a comparison.
-func (m *member) sumRows(ctx context.Context, req message.SumRequest) (reply message.HashReply, _ error) {
-	if err := m.awaitRevision(ctx, req.Identity, req.Revision); err != nil {
-		return reply, err
-	}
-	s := m.scrubFor(req.Lineup)
-	if s.db.Size() <= smallDatabase {
-		select {
-		case <-s.passed:
-		case <-time.After(briefScrub):
-		case <-ctx.Done():
-		}
-	}
-	err := pace.Poll(ctx, func() (bool, error) {
-		reply.Revision = req.Revision
-		if kv := m.node.KV(); int64(req.Revision) < kv.FirstRev() {
-			reply.Revision = fleet.Revision(kv.Rev())
-		}
-		sum := m.keysOnceSwept(reply.Revision)
-		if sum != nil { // or else another compaction has just come
-			reply.Hash, reply.Compacted = uint32(sum.Sum>>32^sum.Sum), sum.Compacted
-		}
-		return sum != nil, nil
-	})
-	if s.hasPassed() && s.db == m.node.sums.Backend() {
-		reply.Scrubbed = s.lineup
-	}
-	return reply, cmp.Or(err, m.expect(req.Identity))
 }

@@ -57,13 +57,13 @@ func TestAComparisonReadsNoRowAndOnlyAScrubVouchesForTheDisk(t *testing.T) {
 
 func TestSumsShowADifferenceAndOutlastCompactions(t *testing.T) {
 	t.Parallel()
-	sumsOf := func(value string) (replies []message.HashReply) {
+	sumsOf := func(earlier, atTheCompaction string) (replies []message.HashReply) {
 		c := newCluster(t)
 		members := c.form(2)
 		serve(time.Hour, members...)
 		client := members[0].client()
-		asked := c.put(client, "k", value)
-		compacted := c.put(client, "other", "")
+		asked := c.put(client, "k", earlier)
+		compacted := c.put(client, "other", atTheCompaction)
 		eventually(t, func() error { return errOf(client.Compact(c.context(), compacted)) })
 		last := c.put(client, "other", "")
 		for _, p := range members {
@@ -75,9 +75,10 @@ func TestSumsShowADifferenceAndOutlastCompactions(t *testing.T) {
 		}
 		return replies
 	}
-	one, another := sumsOf("one"), sumsOf("another")
+	one := sumsOf("one", "one")
 	require.True(t, one[0].Like(one[1]))
-	require.NotEqual(t, one[0].Hash, another[0].Hash)
+	require.NotEqual(t, one[0].Hash, sumsOf("another", "one")[0].Hash)
+	require.NotEqual(t, one[0].Hash, sumsOf("one", "another")[0].Hash)
 }
 
 func TestAScrubFindsAWrongIndex(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -79,10 +80,15 @@ func (c *Client) Verify(ctx context.Context, name fleet.ClusterName) (Verificati
 	if v.Follows, err = c.follows(ctx, history.Record); err != nil {
 		return Verification{}, err
 	}
+	// Members of release 0.1 hash their rows in the order of the keys, which takes far longer if they are not in memory.
+	call := api.Hash
+	if history.FleetVersion >= fleet.Version02 {
+		call = api.SumAndScrub
+	}
 	members := rpc.NewClient(c.creds, pki.Member)
 	defer members.CloseIdleConnections()
 	hash := func(ctx context.Context, m fleet.Member, at fleet.Revision) (message.HashReply, error) {
-		return api.Hash.Call(ctx, members, m.Address.Control, api.HashRequest{Identity: history.Record.Identity(m), Revision: at})
+		return call.Call(ctx, members, m.Address.Control, api.HashRequest{Identity: history.Record.Identity(m), Revision: at})
 	}
 	if err := v.check(ctx, history.Record, tenant.Endpoints, config, hash); err == nil {
 		v.OK = true
@@ -188,17 +194,22 @@ func (v *Verification) compareVoters(ctx context.Context, etcd clientv3.Maintena
 		}
 		v.Revision, answering = max(v.Revision, fleet.Revision(status.Header.Revision)), append(answering, m)
 	}
-	for _, m := range answering {
-		hashing, cancel := context.WithTimeout(ctx, hashTimeout)
-		hash, err := hashOf(hashing, m, v.Revision)
-		inTime := hashing.Err() == nil
-		cancel()
-		switch {
+	// They are asked together, so that a compaction seldom comes between two.
+	hashing, cancel := context.WithTimeout(ctx, hashTimeout)
+	defer cancel()
+	hashes, errs := make([]message.HashReply, len(answering)), make([]error, len(answering))
+	var asking sync.WaitGroup
+	for i, m := range answering {
+		asking.Go(func() { hashes[i], errs[i] = hashOf(hashing, m, v.Revision) })
+	}
+	asking.Wait()
+	for i, m := range answering {
+		switch hash, err := hashes[i], errs[i]; {
 		case err != nil:
-			return inTime, fmt.Errorf("%s gave no hash: %w", m.Volume, err)
+			return hashing.Err() == nil, fmt.Errorf("%s gave no hash: %w", m.Volume, err)
 		case first == nil:
 			first = &hash
-		case hash.Compacted != first.Compacted:
+		case !hash.Comparable(*first):
 			return true, fmt.Errorf("%s is compacted to another revision, so its hash can't be compared", m.Volume)
 		case hash.Hash != first.Hash:
 			return false, fmt.Errorf("the keys of %s and %s differ at revision %d", answering[0].Volume, m.Volume, v.Revision)

@@ -117,6 +117,9 @@ type TenantReply struct {
 
 // History is a cluster's record, and its certificates from the oldest.
 type History struct {
+	// FleetVersion says which calls the members can be sent.
+	FleetVersion fleet.Version `json:"fleetVersion,omitzero"`
+
 	Record       fleet.Cluster       `json:"record"`
 	Certificates []fleet.Certificate `json:"certificates"`
 }

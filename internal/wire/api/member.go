@@ -30,7 +30,9 @@ var (
 	// ShowKey reads one key of a barred member. The reply is nil if it has none such.
 	ShowKey = rpc.New[KeyRequest, *KeyValue]("member/key", pki.Admin)
 	// SumRows is how an operator compares copies, once the fleet's version is 0.2.
-	SumRows = rpc.New[message.SumRequest, message.HashReply]("member/sum-rows", pki.Operator, pki.Admin)
+	SumRows = rpc.New[message.SumRequest, message.HashReply]("member/sum-rows", pki.Operator)
+	// SumAndScrub is how a person does. It makes the same sum, and answers once it has then read and checked every row.
+	SumAndScrub = rpc.New[HashRequest, message.HashReply]("member/sum-and-scrub", pki.Admin)
 	// Hash reads and hashes the keys at a revision; at the current one if that is zero. It then scrubs the database.
 	Hash = rpc.New[HashRequest, message.HashReply]("member/hash", pki.Operator, pki.Admin)
 	// Ready is the load balancer's probe.

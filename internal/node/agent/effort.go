@@ -16,7 +16,7 @@ func (a *agent) expectWord(p *process) {
 	p.unheard.Reset(api.FollowEvery + detect.GlimpseEvery)
 }
 
-// glimpse asks the kernel whether a silent member is at work, and does so again until the member is heard or has ended.
+// glimpse asks the kernel whether a silent member is at work, and does so again until the member is heard, has ended, or can no longer count as busy.
 func (a *agent) glimpse(p *process) {
 	seen := limits.Host.Glimpse(p.pid)
 	a.mu.Lock()
@@ -27,7 +27,7 @@ func (a *agent) glimpse(p *process) {
 		return
 	default:
 	}
-	if a.life.Err() != nil || now.Sub(p.heard) < api.FollowEvery {
+	if now.Sub(p.heard) < api.FollowEvery {
 		return
 	}
 	was := p.effort.Busy(now)

@@ -129,11 +129,11 @@ type Load struct {
 
 // Load returns the queue's state.
 func (q *Queue) Load() Load {
-	return Load{q.waiting, q.underWay, q.width.calls(), q.bytes + q.reserved, q.spell.overloaded}
+	return Load{q.waiting, q.underWay, q.width.calls(), q.bytes + q.reserved, q.spell.overloaded && q.waiting > 0}
 }
 
 // Refuses returns why a call had better not join the queue, or zero.
-func (q *Queue) Refuses(c *Call) Verdict {
+func (q *Queue) Refuses(c *Call, now time.Duration) Verdict {
 	if q.waiting == 0 {
 		return 0
 	}
@@ -141,6 +141,7 @@ func (q *Queue) Refuses(c *Call) Verdict {
 	ahead := min(q.waiting, (c.Client.waiting+1)*q.clients)
 	switch {
 	case q.spell.tooLong(ahead, c, q.width.typical):
+		q.spell.troubled = now
 		return Late
 	case q.overfull(q.waiting+1) && q.hasItsShare(c.Client):
 		return Full
@@ -156,7 +157,7 @@ func (q *Queue) Arrive(c *Call, now time.Duration) (begun bool) {
 		return true
 	}
 	if q.waiting == 0 {
-		q.spell = spell{since: now}
+		q.spell.resume(now)
 	}
 	if c.Client.waiting == 0 {
 		q.clients++
@@ -191,7 +192,9 @@ func (q *Queue) End(c *Call, outcome Outcome, now time.Duration) {
 	case c.stage == working && outcome == Answered:
 		q.answered = now
 		q.orphans = slices.DeleteFunc(q.orphans, func(read time.Duration) bool { return read <= c.since })
-		q.spell.answer(now)
+		if q.waiting > 0 {
+			q.spell.answer(now)
+		}
 		q.width.answered(now-c.since, c.beside, q.underWay, q.waiting > 0)
 	}
 	q.release(c)
@@ -242,6 +245,7 @@ func (q *Queue) takeTurn(now time.Duration) {
 	}
 	c := client.calls[0]
 	if q.spell.tooLate(c, q.width.typical, now) {
+		q.spell.troubled = now
 		q.refuse(c, Late)
 		return
 	}
@@ -286,7 +290,7 @@ func (q *Queue) release(c *Call) {
 		}
 	}
 	if q.waiting == 0 {
-		q.spell, q.turns = spell{}, unline(q.turns)
+		q.turns = unline(q.turns)
 	}
 	q.line(client)
 }

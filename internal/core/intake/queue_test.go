@@ -62,7 +62,7 @@ func (m *model) offer(client *Client, timeout time.Duration, changes ...func(*re
 		}
 	}
 	m.sent += min(r.size, Window)
-	if m.Refuses(&r.Call) != 0 {
+	if m.Refuses(&r.Call, m.now) != 0 {
 		m.finish(r, "refused at once")
 		return
 	}
@@ -152,6 +152,19 @@ func TestFourTimesTheCapacityIsAnsweredAtCapacityAndTheRestIsRefusedAtOnce(t *te
 			assert.Greater(t, m.ends["answered"], 5*capacity*95/100, "%d a second, %s: %v", capacity, timeout, m.ends)
 			assert.Greater(t, m.ends["refused at once"], 15*capacity*85/100, "%d a second, %s: %v", capacity, timeout, m.ends)
 		}
+	}
+}
+
+func TestAnOverloadIsRememberedThroughAMomentWithNoQueueButNoLonger(t *testing.T) {
+	for gap, remembered := range map[time.Duration]bool{700 * ms: true, 2 * time.Second: false} {
+		m, client := newModel(400, 5*ms), new(Client)
+		load := at(1600, func() { m.offer(client, time.Second) })
+		m.run(5*time.Second, load)
+		m.run(gap, nil)
+		require.Zero(t, m.waiting)
+		m.forget()
+		m.run(500*ms, load)
+		assert.Equal(t, remembered, m.ends["refused at once"] > 0, m.ends)
 	}
 }
 

@@ -10,14 +10,19 @@ const (
 	period = 250 * time.Millisecond
 	// The member is overloaded once fewMisses callers have given up in one period, if that is one for every answersPerMiss answers.
 	fewMisses, answersPerMiss = 4, 10
+	// Answers come in batches, so even an overloaded member's queue is empty now and then. To learn of the overload again
+	// would cost a whole time-out's worth of calls each time, so it is forgotten only after a lull.
+	lull = time.Second
 	// LongestWait is the longest wait that a call is accepted for, whatever its time-out.
 	LongestWait = 30 * time.Second
 	// shortestGuess is the least time-out that is assumed of callers who state none.
 	shortestGuess = 500 * time.Millisecond
 )
 
-// A spell is a time in which some call always waits. All that it has learnt is forgotten when the queue is empty.
+// A spell is a time in which calls wait. All that it has learnt is forgotten when the queue is empty, unless the member is overloaded.
 type spell struct {
+	// troubled is when a call was last abandoned, or refused as late.
+	troubled time.Duration
 	// since is when the current period began. answers and misses are counted from then.
 	since           time.Duration
 	answers, misses int
@@ -27,6 +32,14 @@ type spell struct {
 	// left counts the callers that gave up with no stated time-out, and leftAfter sums their waits.
 	left      int
 	leftAfter time.Duration
+}
+
+// resume is called when a call has to wait, and no other does.
+func (s *spell) resume(now time.Duration) {
+	if !s.overloaded || now-s.troubled > lull {
+		*s = spell{}
+	}
+	s.since, s.answers, s.misses = now, 0, 0
 }
 
 func (s *spell) answer(now time.Duration) {
@@ -40,6 +53,7 @@ func (s *spell) answer(now time.Duration) {
 
 func (s *spell) miss(c *Call, now time.Duration) {
 	s.misses++
+	s.troubled = now
 	s.overloaded = s.overloaded || now-s.since >= period && s.failing()
 	if c.Unstated {
 		s.left++

@@ -66,7 +66,7 @@ type ticket struct {
 // refuseEarly returns an error if the call should not even wait.
 func (t *ticket) refuseEarly() error {
 	t.queue.mu.Lock()
-	verdict := t.queue.rules.Refuses(&t.Call)
+	verdict := t.queue.rules.Refuses(&t.Call, now())
 	t.queue.mu.Unlock()
 	if verdict == 0 {
 		return nil

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"requorum/internal/core/intake"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/pki"
 )
@@ -152,31 +154,42 @@ func TestAWriteWhoseCallerLeavesTheQueueIsNeverMade(t *testing.T) {
 }
 
 func TestARefusedWriteIsNeverMadeAndAnAnsweredOneIs(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	p := holding(t, 0)
-	put, client := grpcPutter(p, nil), p.client()
+	kv, client := pb.NewKVClient(p.dial(p.c.tenant)), p.client()
+	for batch := range 20 {
+		var puts []clientv3.Op
+		for i := range 100 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("c", batch, "/", i), ""))
+		}
+		eventually(t, func() error { return errOf(client.Txn(p.c.context()).Then(puts...).Commit()) })
+	}
+	// Each write also counts those keys, once more for every 100 ms that the test has run. So however quick the machine is,
+	// the member soon answers fewer in a second than there are writers.
+	began := time.Now()
+	count := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("c"), RangeEnd: []byte("d"), CountOnly: true}}}
+	write := func(key string) error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key)}}}
+		counts := slices.Repeat([]*pb.RequestOp{count}, min(int(time.Since(began)/(100*time.Millisecond)), 127))
+		return errOf(kv.Txn(ctx, &pb.TxnRequest{Success: append(counts, put)}))
+	}
 	var ends sync.Map
 	var refused, made atomic.Int64
 	var all sync.WaitGroup
-	// The writers offer thousands of puts a second, and the member is let run only a tenth of the time.
-	for range 1500 {
+	for range 2000 {
 		all.Go(func() {
-			for began := time.Now(); refused.Load() < 100 && time.Since(began) < 2*soon; {
-				time.Sleep(rand.N(300 * time.Millisecond))
-				ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+			for refused.Load() < 100 && time.Since(began) < 2*soon {
+				time.Sleep(rand.N(time.Second))
 				key := fmt.Sprint("k", made.Add(1))
-				err := put(ctx, key, make([]byte, 8<<10))
-				cancel()
+				err := write(key)
 				if ends.Store(key, err); errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 					refused.Add(1)
 				}
 			}
 		})
-	}
-	for began := time.Now(); refused.Load() < 100 && time.Since(began) < 2*soon; time.Sleep(5 * time.Millisecond) {
-		p.signal(syscall.SIGSTOP)
-		time.Sleep(45 * time.Millisecond)
-		p.signal(syscall.SIGCONT)
 	}
 	all.Wait()
 	require.NotZero(t, refused.Load())

@@ -46,6 +46,9 @@ func New(largest int64) (*Port, error) {
 // Waiting counts the calls that have yet to begin.
 func (p *Port) Waiting() int { return p.queues[writes].load().Waiting + p.queues[reads].load().Waiting }
 
+// Crowded reports whether handshakes wait for their turns.
+func (p *Port) Crowded() bool { return p.handshakes.waiting() > 0 }
+
 // Listen returns a listener of *Conn, which has at most so many open at once.
 func (p *Port) Listen(l net.Listener, most int) net.Listener {
 	return &listener{Listener: l, port: p, open: make(chan struct{}, most)}

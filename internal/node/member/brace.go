@@ -13,6 +13,7 @@ import (
 )
 
 // bracedGCPercent keeps a collection, which takes a quiet member's only core for tens of milliseconds, out of an election or a recovery.
+// It also halves the collections while a crowd of clients joins, each of which scans all the goroutines of those that have.
 const bracedGCPercent = 200
 
 // braced is held while that applies.
@@ -29,6 +30,11 @@ func (m *member) brace(falling []fleet.MemberID) {
 	if !enough {
 		go addCarryCores()
 	}
+	collectLess()
+}
+
+// collectLess applies bracedGCPercent for a second.
+func collectLess() {
 	first := braced.TryLock()
 	if !first {
 		return

@@ -41,6 +41,8 @@ const (
 	streamWindow, connectionWindow = intake.Window, 16 << 20
 	// callWorkers keep their stacks from call to call. Further calls get goroutines of their own.
 	callWorkers = 4
+	// readBuffer is each connection's. TLS has one of its own below it, so a larger one would save no system call.
+	readBuffer = 4 << 10
 )
 
 // reservedFiles are kept from clients, as in stock etcd. A member that can't open its next log file dies.
@@ -94,7 +96,7 @@ func (m *member) openClientPort(ctx context.Context, l net.Listener) (*clientSer
 	config := m.admit(pki.Tenant)
 	m.creds.AdmitFormerClients(config, m.Identity.Volume.Cluster())
 	config.NextProtos = []string{"h2", "http/1.1"}
-	s.direct = m.newGRPCServer(s.listener, clientPort{credentials.NewTLS(config), config, web, &m.ending})
+	s.direct = m.newGRPCServer(s.listener, clientPort{credentials.NewTLS(config), config, web, &m.ending, m.intake})
 	s.inner = m.newGRPCServer(s.listener, insidePort{insecure.NewCredentials()})
 	s.web = &http.Server{ReadHeaderTimeout: headerTimeout, ConnState: noteIdle, HTTP2: liveintake.HTTP2(int(min(m.node.Cfg.MaxConcurrentStreams, math.MaxInt32)))}
 	failed := make(chan error, 3)
@@ -150,7 +152,7 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 	}
 	// An interceptor given this way runs before etcd's own.
 	server := v3rpc.Server(m.node.EtcdServer, nil, m.logins.PasswordCalls, grpc.Creds(creds), grpc.ConnectionTimeout(headerTimeout), grpc.InTapHandle(arrive),
-		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connectionWindow), grpc.NumStreamWorkers(callWorkers),
+		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connectionWindow), grpc.NumStreamWorkers(callWorkers), grpc.ReadBufferSize(readBuffer),
 		grpc.UnaryInterceptor(m.callPath(clients)), grpc.ForceServerCodecV2(replyCodec{}), grpc.StreamInterceptor(m.node.copy.Stream(m.relayStream(clients), stream)),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
 	m.serveQueues(server)
@@ -188,9 +190,13 @@ type clientPort struct {
 	config *tls.Config
 	web    *jsonapi.Handoff
 	ending *endingCertificate
+	intake *liveintake.Port
 }
 
 func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if p.intake.Crowded() {
+		collectLess()
+	}
 	onlyGRPC := false
 	conn := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		onlyGRPC = slices.Contains(hello.SupportedProtos, "h2") && !slices.Contains(hello.SupportedProtos, "http/1.1")

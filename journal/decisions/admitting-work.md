@@ -20,6 +20,8 @@ The number of calls under way follows their time, with a target of 0.1 s. A fixe
 
 Two things were wrong in the first version, and the model on fake time found both. A call whose caller left gave its place back, though its entry was still in Raft's queues. At 100 calls a second with a time-out of 0.5 s those queues then never drained, and nothing was answered. Such a call now keeps its place until a later one has been answered. Four calls may always begin, or the first writes after an election would wait for places that only dead calls hold. The least width was also 16, which let the target rise to 0.48 s on that member.
 
+The first version also forgot an overload whenever its queue was empty, which happens after each large batch of answers. Offered 12,000 puts a second, it let 800 to 2,300 a second time out. Remembering the overload for a second brought that to 300 to 460, in one run of each on a busy host.
+
 ## Where a call waits
 
 gRPC reads a request before it runs any interceptor, and it accepts a stream's whole window whether or not anyone reads.
@@ -40,6 +42,12 @@ Nothing says how large a request is before it is read. So each reserves the larg
 A cap of 16 whole handshakes had ended the loop of recoveries in a prototype. But 16 silent connections would then shut every client out, and clients that are 50 ms away could join at only 320 a second. So a handshake holds a turn only while it computes.
 
 A plain semaphore around that does nothing on one core, since each goroutine runs until it blocks and none ever finds the turn taken. Passing the turn by a channel is no better, since Go looks at the network only when nothing is ready to run. So a handshake yields once it has its turn, and a turn is passed on through a pipe that Go polls together with the sockets.
+
+A join is spread thinly: in a profile of 3,000 of them, 29% was the handshake, 14% the collector, 7% the growth of stacks, and 3% the reading of the certificate's and the revocations' files. etcd's Go client keeps no TLS sessions, so resuming them would gain nothing. Each connection now has a read buffer of 4 KiB in place of 32, and the member collects half as often while handshakes wait. A join then took 1.5 to 1.8 ms, against 1.9 to 2.2 ms without those two changes and 1.6 to 2.3 ms in release 0.1. The host was quieter during the first of those three, and two pairs of runs on a busy host showed a gain of only 2%. So a join is not shown to be cheaper than in 0.1, and what a crowd gains comes from the order of the work.
+
+## What still stands in the way
+
+[The figures](../../docs/reference/performance.md#under-pressure) miss the aim of 80% of the peak at four times the capacity. With small puts the clients' two cores fill up first, so that run does not measure the member. With puts of 16 KB the member keeps 47 to 77% of its peak. A refused request of up to 64 KiB still arrives, and 130 MB a second of them are decrypted and thrown away. That is the likely cause, and was not profiled. A smaller window would end it, at the price of a round trip for every put of that size.
 
 ## Late renewals
 

@@ -121,7 +121,7 @@ func drillCommand(g *globals) *cobra.Command {
 	flags.StringVar(&start, "start", "", "when the traffic begins, as Unix seconds or RFC 3339 (default: once the data is loaded)")
 	flags.BoolVar(&o.Outside, "outside-faults", false, "with --dir and --start: inject nothing, since something else will, on time")
 	files.flags(cmd)
-	cmd.AddCommand(drillMergeCommand(g), drillPlotCommand(), drillFleetCommand(), drillMemberCommand())
+	cmd.AddCommand(drillMergeCommand(g), drillMeterCommand(), drillPlotCommand(), drillFleetCommand(), drillMemberCommand())
 	return cmd
 }
 
@@ -165,21 +165,26 @@ func loadReports(paths []string) (reports []*report.Report, err error) {
 
 func drillMergeCommand(g *globals) *cobra.Command {
 	var files reportFiles
+	var meters string
 	cmd := &cobra.Command{
 		Use: "merge JSON...", Short: "Make one report of the JSON of every shard of a run", Args: cobra.MinimumNArgs(1),
-		Example: "  requorum drill merge shard-*.json --json harborline.json",
+		Example: "  requorum drill merge shard-*.json --meters meters --json harborline.json",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			shards, err := loadReports(args)
 			if err = errors.Join(err, files.check()); err != nil {
 				return err
 			}
 			r, err := report.Merge(shards)
+			if err == nil && meters != "" {
+				err = addMeters(r, meters)
+			}
 			if err != nil {
 				return err
 			}
 			return files.finish(g, cmd, r)
 		},
 	}
+	cmd.Flags().StringVar(&meters, "meters", "", "a `DIR` that has what 'drill meter' printed on each of the fleet's hosts")
 	files.flags(cmd)
 	return cmd
 }

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/access"
+	"requorum/internal/wire/api"
 )
 
 // generationsShown keeps the text of a cluster with a long history to one screen.
@@ -21,13 +22,23 @@ const generationsShown = 8
 func init() { register(explainCommand) }
 
 func explainCommand(g *globals) *cobra.Command {
-	return &cobra.Command{
+	var timeline bool
+	cmd := &cobra.Command{
 		Use: "explain CLUSTER", Short: "Show a cluster's evidence, the verdict and its past generations",
 		Long: "Take a fresh look at a cluster's volumes, and show the evidence, the verdict and the records\n" +
 			"of its generations. Nothing changes. An entry is written index@generation.term.",
-		Example: "  requorum explain billing\n  requorum explain billing -o json   # with all the evidence for each generation",
-		Args:    cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
+		Example: "  requorum explain billing\n  requorum explain billing -o json   # with all the evidence for each generation\n" +
+			"  requorum explain billing --timeline   # where the time of each recovery went",
+		Args: cobra.ExactArgs(1), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {
+			if timeline {
+				history, err := access.Read(cmd.Context(), client, api.GetTimelines, fleet.ClusterName(args[0]))
+				if err != nil {
+					return err
+				}
+				all := timelinesOf(history)
+				return g.print(cmd, all, all.show)
+			}
 			e, err := client.Explain(cmd.Context(), fleet.ClusterName(args[0]))
 			if err != nil {
 				return err
@@ -35,6 +46,8 @@ func explainCommand(g *globals) *cobra.Command {
 			return g.print(cmd, e, func(w io.Writer) { g.showExplanation(w, e) })
 		}),
 	}
+	cmd.Flags().BoolVar(&timeline, "timeline", false, "show only when each stage of each recovery ended")
+	return cmd
 }
 
 func (g *globals) showExplanation(w io.Writer, e access.Explanation) {

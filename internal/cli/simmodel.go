@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"requorum/internal/lab/drill/report"
 	"requorum/internal/lab/modelled"
 	"requorum/internal/lab/sim/sockets"
 )
@@ -106,4 +107,6 @@ func printModelled(w io.Writer, r modelled.Result) {
 	traffic("operators'", b.Calls)
 	traffic("machines'", b.Passed)
 	table.flush()
+	fmt.Fprintln(w)
+	report.PhasesText(w, "lost quorum", r.Phases)
 }

@@ -90,7 +90,9 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.GetStatus.Handle(mux, s.status)
 	api.Assess.Handle(mux, s.assess)
 	api.GetRecord.Handle(mux, s.record)
+	api.GetSummaries.Handle(mux, s.summaries)
 	api.GetHistory.Handle(mux, s.history)
+	api.GetTimelines.Handle(mux, s.timelines)
 	api.ListOverrides.Handle(mux, s.listOverrides)
 	api.WhatIf.Handle(mux, s.whatIf)
 	api.DrawTicket.Handle(mux, func(ctx context.Context, _ rpc.None) (fleet.Ticket, error) { return deps.Store.Ticket(ctx) })
@@ -215,6 +217,28 @@ func (s *Server) history(ctx context.Context, name fleet.ClusterName) (api.Histo
 	}
 	certificates, err := s.Store.Certificates(ctx, name)
 	return api.History{FleetVersion: s.Store.FleetVersion(), Record: record.Cluster, Certificates: certificates}, err
+}
+
+func (s *Server) timelines(ctx context.Context, name fleet.ClusterName) (api.History, error) {
+	h, err := s.history(ctx, name)
+	if err == nil {
+		h.Timelines, err = s.Store.Timelines(ctx, &h.Record)
+	}
+	return h, err
+}
+
+func (s *Server) summaries(_ context.Context, names []fleet.ClusterName) (rows []message.Summary, _ error) {
+	select {
+	case <-s.Store.Ready():
+	default:
+		return nil, errors.New("this operator has not yet read the ledger")
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if r, found := s.Store.Peek(name); found {
+			rows = append(rows, s.Inspector.Summary(r.Cluster))
+		}
+	}
+	return rows, nil
 }
 
 func (s *Server) admitTenant(ctx context.Context, req api.TenantRequest) (api.TenantReply, error) {

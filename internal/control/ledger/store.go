@@ -331,7 +331,7 @@ func (s *Store) findWrite(ctx context.Context, key string, after Version, write 
 	return 0, nil
 }
 
-// Delete removes a record that is still at r.Version, with its certificates and floors. Its
+// Delete removes a record that is still at r.Version, with its certificates, timelines and floors. Its
 // overrides and its highest revision stay. Deleting a record that is already gone does nothing.
 func (s *Store) Delete(ctx context.Context, r Record) error {
 	name := r.Spec.Name
@@ -341,7 +341,7 @@ func (s *Store) Delete(ctx context.Context, r Record) error {
 	}
 	reply, _, err := s.write(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{isAt(clusterKey(name), r.Version)},
-		Success: append(notes, deleteOp(oneKey(clusterKey(name))), deleteOp(under(certificatesOf(name))), deleteOp(under(fetchedOf(name))), deleteOp(oneKey(floorsKey(r.UID)))),
+		Success: append(notes, deleteOp(oneKey(clusterKey(name))), deleteOp(under(certificatesOf(name))), deleteOp(under(timelinesOf(name))), deleteOp(under(fetchedOf(name))), deleteOp(oneKey(floorsKey(r.UID)))),
 		Failure: []*pb.RequestOp{rangeOp(oneKey(clusterKey(name)))},
 	})
 	if err == nil && !reply.Succeeded && reply.Responses[0].GetResponseRange().Count > 0 {

@@ -151,15 +151,15 @@ func (w *worker) note(ctx context.Context, effect reconcile.Effect) bool {
 		}
 		if cmp.Or(e.Decision.Record, &e.Seen.Cluster).Phase == fleet.Open {
 			w.recovered() // or it can't be recovered hot
-			if e.Seen.Cluster.Phase == fleet.Open && w.stages.closed.IsZero() {
+			if e.Seen.Cluster.Phase == fleet.Open && w.stages == nil {
 				w.countGate(false) // no gate is about to open
 			}
 		}
 	case reconcile.Recorded:
 		w.recorded(ctx, e.Before, e.After)
-		w.noteStage(e.Before.Cluster, e.After.Cluster, e.At)
+		w.noteStage(&e.Before.Cluster, &e.After.Cluster, e.At)
 	case reconcile.StepEnded:
-		w.stepEnded(e)
+		w.stepEnded(ctx, e)
 	case reconcile.Passed:
 		if e.Err != nil {
 			w.log.Debug("the pass failed", "error", e.Err)
@@ -193,14 +193,14 @@ func (w *worker) recorded(ctx context.Context, before, after *reconcile.Record) 
 	}
 }
 
-func (w *worker) stepEnded(e reconcile.StepEnded) {
+func (w *worker) stepEnded(ctx context.Context, e reconcile.StepEnded) {
 	if e.Err != nil {
 		w.log.Warn("failed", "step", e.Step.String(), "took", e.Took, "error", e.Err)
 		return
 	}
 	if e.Step.Renew {
 		w.countGate(false)
-		w.logStages(e.Record.Cluster)
+		w.endStages(ctx, &e.Record.Cluster)
 	}
 	w.log.Info("done", "step", e.Step.String(), "class", e.Step.Class, "waited", e.Waited, "took", e.Took)
 }

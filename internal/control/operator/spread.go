@@ -37,10 +37,12 @@ func (l *listener) spread(ctx context.Context, t tidings) {
 	tellers := slices.Concat(t.others, []fleet.OperatorID{l.o.id})
 	said := word.Tidings{News: t.news.Outline(), Down: t.down.Outline(), Early: t.early}
 	routed, awaitMissed := l.teller.Tell(ctx, said, t.down)
-	l.tellDirectly(ctx, t, l.shareOf(t, tellers, routed))
+	unrouted := l.shareOf(t, tellers, routed)
+	l.tellDirectly(ctx, t, unrouted)
 	if t.early { // the verdict would overtake a second try
 		return
 	}
+	slog.Info("the machines are told what is down", "throughRacks", len(routed), "directly", len(unrouted))
 	// A rack that has fallen since gives no answer, and needs no word.
 	missed := slices.DeleteFunc(awaitMissed(), func(id fleet.MachineID) bool { return l.o.hints.judge.Down()[l.o.hints.siteOf(id).RackPlace()] })
 	// If many are late to answer, it is because they or this operator are busy, and more calls would make that worse.

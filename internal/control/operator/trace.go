@@ -1,48 +1,98 @@
 package operator
 
 import (
+	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/reconcile"
 )
 
-// stages times one recovery, from the end of the look that closed its generation.
-type stages struct {
-	// unheard is how long the lost machines had been quiet by then.
-	unheard                         time.Duration
-	looked, closed, judged, decided time.Time
-	ready, opened                   time.Time
-}
+// A worker notes in memory when each stage of a recovery ends. That goes to the ledger only after the gate has opened,
+// and after the operator's other recoveries, so it delays no first write.
+
+// timelineTries outlast an election or a takeover of the ledger.
+const timelineTries = 5
+
+// stages has when each stage of the recovery under way ended.
+type stages map[fleet.Stage]time.Time
 
 // noteStage takes the times of a decision and of its write to the ledger.
-func (w *worker) noteStage(before, after fleet.Cluster, decidedAt time.Time) {
-	switch s, now := &w.stages, time.Now(); {
-	case before.Phase == after.Phase:
+func (w *worker) noteStage(before, after *fleet.Cluster, decidedAt time.Time) {
+	if before.Phase == after.Phase || before.Opened == 0 { // a new cluster is not recovered from anything
+		return
+	}
+	if before.Phase == fleet.Open || w.stages == nil {
+		w.stages = stages{}
+	}
+	switch s, now := w.stages, time.Now(); {
 	case before.Phase == fleet.Open:
-		*s = stages{looked: decidedAt, closed: now}
-		for _, m := range before.Members {
-			if seen := w.o.hints.sightAt(decidedAt)(m.Machine, m.Volume); seen.State >= detect.Suspect && (s.unheard == 0 || seen.Age < s.unheard) {
-				s.unheard = seen.Age
-			}
-		}
+		s[fleet.StageLooked], s[fleet.StageClosed] = decidedAt, now
+		w.noteLoss(before, decidedAt)
 	case after.Phase == fleet.Opening:
-		s.judged, s.decided = decidedAt, now
+		s[fleet.StageSealed], s[fleet.StageDecided] = decidedAt, now
 	case after.Phase == fleet.Open:
-		s.ready, s.opened = decidedAt, now
+		s[fleet.StageStarted], s[fleet.StageOpened] = decidedAt, now
 	}
 }
 
-// logStages ends the trace of a recovery whose gates have just been opened.
-func (w *worker) logStages(c fleet.Cluster) {
-	s := w.stages
-	w.stages = stages{}
-	if s.looked.IsZero() || s.opened.IsZero() {
-		return // another replica did part of it
+// noteLoss takes when the cluster's lost machines were last heard, and when the last of their places was taken for down.
+func (w *worker) noteLoss(c *fleet.Cluster, looked time.Time) {
+	sight := w.o.hints.sightAt(looked)
+	raise := func(stage fleet.Stage, to time.Time) {
+		if to.After(w.stages[stage]) && !to.After(looked) {
+			w.stages[stage] = to
+		}
 	}
-	ms := func(name string, d time.Duration) slog.Attr { return slog.Int64(name+"Ms", d.Milliseconds()) }
-	w.log.Info("recovered", "generation", c.Generation, "hot", c.Origin.Hot, "stretches", len(c.Origin.Tail), "looks", w.looks,
-		ms("suspect", s.unheard), ms("close", s.closed.Sub(s.looked)), ms("seal", s.judged.Sub(s.closed)), ms("decide", s.decided.Sub(s.judged)),
-		ms("start", s.ready.Sub(s.decided)), ms("open", s.opened.Sub(s.ready)), ms("lease", time.Since(s.opened)))
+	for _, m := range c.Members {
+		if seen := sight(m.Machine, m.Volume); seen.State >= detect.Suspect {
+			raise(fleet.StageLastHeard, looked.Add(seen.Outlived-seen.Age))
+			if seen.Judged > 0 {
+				raise(fleet.StageVerdict, looked.Add(-seen.Judged))
+			}
+		}
+	}
+}
+
+// endStages ends the timeline of a recovery whose first gate has just been opened.
+func (w *worker) endStages(ctx context.Context, c *fleet.Cluster) {
+	s := w.stages
+	if w.stages = nil; s[fleet.StageOpened].IsZero() {
+		return
+	}
+	s[fleet.StageServing] = time.Now()
+	t := fleet.Timeline{UID: c.UID, Generation: c.Generation, By: w.o.id}
+	for _, stage := range fleet.Stages {
+		if at, known := s[stage]; known {
+			t.Stages = append(t.Stages, fleet.StageEnd{Stage: stage, At: at.UTC().Round(time.Microsecond)})
+		}
+	}
+	slices.SortStableFunc(t.Stages, func(a, b fleet.StageEnd) int { return a.At.Compare(b.At) })
+	w.log.Info("recovered", "generation", c.Generation, "hot", c.Origin.Hot, "looks", w.looks, "took", time.Since(t.Stages[0].At))
+	go w.o.keepTimeline(ctx, w.name, t)
+}
+
+func (o *Operator) keepTimeline(ctx context.Context, name fleet.ClusterName, t fleet.Timeline) {
+	for since := time.Now(); ctx.Err() == nil && o.crew.turns.mustWait(since); {
+		time.Sleep(reconcile.CalmFor / 2)
+	}
+	var err error
+	for try := 0; try < timelineTries && ctx.Err() == nil; try++ {
+		limited, cancel := context.WithTimeout(ctx, ledgerTimeout)
+		if err = o.store.PutTimeline(limited, name, t); err != nil {
+			<-limited.Done()
+		}
+		if cancel(); err == nil {
+			return
+		}
+	}
+	slog.Info("a recovery's timeline was not kept", "cluster", name, "generation", t.Generation, "error", err)
+}
+
+// mustWait reports whether a write that can wait, and has since then, should still leave the ledger to any operator's recoveries.
+func (t *turns) mustWait(since time.Time) bool {
+	return t.holdRepairs(since) > 0 || t.load().Shut > 0 && time.Since(since) < reconcile.LongestHold
 }

@@ -104,6 +104,9 @@ func (j *Judge) miss(p *listened, now time.Time) {
 	for _, m := range p.machines {
 		m.Lock()
 		m.missed, m.fell, m.skipUntil, m.sparedUntil = now, p.heard, time.Time{}, time.Time{}
+		if !m.judged.After(m.heard) {
+			m.judged = now
+		}
 		m.Unlock()
 	}
 }

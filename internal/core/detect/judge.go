@@ -128,7 +128,11 @@ func (j *Judge) Of(id fleet.MachineID, now time.Time) Standing {
 	m.Lock()
 	defer m.Unlock()
 	age, health := m.age(now, j.began), j.Verdict().Of(m.site)
-	return Standing{State: m.state, Age: age, Outlived: max(0, m.fell.Sub(now.Add(-age))), Excused: m.heard.IsZero() || age <= j.Allowance(now), CutOff: m.cutOff && health != Sick, Health: health}
+	s := Standing{State: m.state, Age: age, Outlived: max(0, m.fell.Sub(now.Add(-age))), Excused: m.heard.IsZero() || age <= j.Allowance(now), CutOff: m.cutOff && health != Sick, Health: health}
+	if m.state != Heard && m.judged.After(m.heard) {
+		s.Judged = now.Sub(m.judged)
+	}
+	return s
 }
 
 // Heard takes a report that says what is happening now.

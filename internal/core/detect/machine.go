@@ -26,8 +26,8 @@ type machine struct {
 	heard, probed, missed time.Time
 	// vouched is the latest time at which another operator heard it.
 	vouched time.Time
-	// fell is the last beat of its place before that was taken for down.
-	fell time.Time
+	// fell is the last beat of its place before that was taken for down, and judged is when it first was since the machine was heard.
+	fell, judged time.Time
 	// sparedUntil is kept ahead while its whole place is silent, and the fleet file gives that longer.
 	sparedUntil time.Time
 	// unanswered is when direct requests began to fail; zero once one is answered.

@@ -24,6 +24,8 @@ type Standing struct {
 	Age time.Duration
 	// Outlived is the part of that in which its place still beat, if that has been taken for down since.
 	Outlived time.Duration
+	// Judged is how long ago its place was taken for down, or zero if it has not been since the machine was last heard.
+	Judged time.Duration
 	// Excused is set if that means nothing yet: the judge has never heard it, or hears live machines as late.
 	Excused bool
 	// CutOff is set if it is alive, and this operator's requests don't get through.

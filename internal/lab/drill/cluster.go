@@ -179,6 +179,9 @@ func (d *Drill) observe(ctx context.Context) {
 	var said string
 	var saidAt time.Duration
 	for sleep(ctx, d.lookEvery()) == nil {
+		if d.hushed() {
+			continue
+		}
 		_ = d.look(ctx) // a scenario may stop every operator; the view then just ages
 		d.meter.sample()
 		if d.now() < saidAt+progressEvery {

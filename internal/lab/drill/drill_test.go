@@ -235,6 +235,9 @@ func TestShardsOfARunningFleetMerge(t *testing.T) {
 	require.True(t, find(t, r, "lost").LostQuorum)
 	require.True(t, find(t, r, "kept").Hit, "the shard that injects nothing knows what was hit")
 	require.Equal(t, 1, r.Summary.Writable.Clusters)
+	require.NotNil(t, find(t, r, "lost").Recovery, "it has its stages")
+	require.Positive(t, r.Summary.OfLost.Limit.Least)
+	require.Len(t, r.Summary.Hosts.Hosts, 1, "both shards ran on this one")
 }
 
 func TestEachDamageChangesTheVolume(t *testing.T) {

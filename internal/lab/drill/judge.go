@@ -16,8 +16,6 @@ import (
 	"requorum/internal/lab/drill/history"
 	"requorum/internal/lab/drill/report"
 	"requorum/internal/lab/drill/traffic"
-	"requorum/internal/wire/access"
-	"requorum/internal/wire/api"
 )
 
 const (
@@ -66,6 +64,10 @@ func (d *Drill) judge(ctx context.Context, length time.Duration) *report.Report 
 		Started: cmp.Or(o.Start, d.epoch).UTC(), Shard: o.Shard, Shards: o.Shards,
 		Steady: report.Seconds(d.scenario.Steady), Length: report.Seconds(length), Events: d.events, Problems: []string{},
 	}
+	r.Hardware = d.hardware
+	if d.first.To != 0 {
+		r.AddMeter(d.samples)
+	}
 	var err error
 	if r.Costs, err = d.meter.end(ctx, d.Fleet); err != nil {
 		d.problem("the simulation's counters: %v", err)
@@ -87,7 +89,7 @@ func (d *Drill) judge(ctx context.Context, length time.Duration) *report.Report 
 		h := d.history(ctx, c)
 		result := d.result(c, h)
 		d.judgeCrowd(ctx, c, &result)
-		result.Paths = d.paths(ctx, c)
+		result.Paths, result.Recovery = d.recoveries(ctx, c)
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		r.Clusters = append(r.Clusters, result)
@@ -95,8 +97,12 @@ func (d *Drill) judge(ctx context.Context, length time.Duration) *report.Report 
 			d.problems = append(d.problems, c.shortfalls(result)...)
 		}
 		traffic.add(h.Ops, cmp.Or(d.first.From, length))
-		if !c.lostQuorum && len(result.Outages) > 0 {
-			recordLatency(&r.Latency, h.Ops, d.first.From, time.Duration(result.Outages[0].To), repaired)
+		latency := &r.Latency
+		if c.lostQuorum {
+			latency = &r.LostLatency
+		}
+		if len(result.Outages) > 0 {
+			recordLatency(latency, h.Ops, d.first.From, time.Duration(result.Outages[0].To), repaired)
 		}
 		return nil
 	})
@@ -104,22 +110,6 @@ func (d *Drill) judge(ctx context.Context, length time.Duration) *report.Report 
 	r.Problems = append(r.Problems, slices.Concat(d.problems, traffic.problems())...)
 	r.Summarize()
 	return r
-}
-
-// paths says how each generation since the drill began came about, if an operator is left to ask.
-func (d *Drill) paths(ctx context.Context, c *cluster) (paths []fleet.Path) {
-	if d.Admin == nil || c.view.Generation <= c.initial {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
-	defer cancel()
-	past, _ := access.Read(ctx, d.Admin, api.GetHistory, c.spec.Name) // no verdict rests on it
-	for _, certificate := range past.Certificates {
-		if certificate.Generation > c.initial {
-			paths = append(paths, certificate.Path())
-		}
-	}
-	return paths
 }
 
 func (d *Drill) history(ctx context.Context, c *cluster) *history.History {
@@ -224,7 +214,7 @@ func (c *cluster) shortfalls(r report.Cluster) (found []string) {
 	return found
 }
 
-// recordLatency sorts the writes of a cluster that kept quorum by when they were sent.
+// recordLatency sorts a cluster's writes by when they were sent.
 func recordLatency(l *report.Latency, ops []history.Op, fault, led, repaired time.Duration) {
 	for _, o := range ops {
 		if !o.Kind.Writes() || o.Pinned || o.Extra {
@@ -239,10 +229,13 @@ func recordLatency(l *report.Latency, ops []history.Op, fault, led, repaired tim
 			continue
 		}
 		l.Window(max(o.Start-fault, 0)).Record(took)
-		if o.Start > max(led, repaired) {
+		switch {
+		case o.Start > max(led, repaired):
 			l.After.Record(took)
-		} else if o.Start > led {
+		case o.Start > led:
 			l.InRepair.Record(took)
+		default:
+			l.InOutage.Record(took)
 		}
 	}
 }

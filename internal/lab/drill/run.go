@@ -17,6 +17,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/contender"
 	"requorum/internal/lab/drill/history"
+	"requorum/internal/lab/drill/hostmeter"
 	"requorum/internal/lab/drill/report"
 	"requorum/internal/lab/drill/traffic"
 	"requorum/internal/lab/sim"
@@ -76,6 +77,7 @@ type Drill struct {
 	clusters []*cluster
 	byName   map[fleet.ClusterName]*cluster
 	meter    meter
+	hardware report.Hardware
 	// aborted is set if a step failed, so that no outcome can be expected.
 	aborted bool
 	// original are the processes before any fault.
@@ -89,6 +91,8 @@ type Drill struct {
 	first, last history.Window
 	events      []report.Event
 	problems    []string
+	// samples are this host's, from around the first fault.
+	samples []hostmeter.Sample
 }
 
 // Run runs a scenario to its verdict. An error means that there is none: the fleet did not start,
@@ -261,6 +265,7 @@ func (d *Drill) prepare(ctx context.Context) error {
 	if names := d.strayed(); len(names) > 0 {
 		d.logf("%d clusters no longer lie where their layouts say, such as %s", len(names), names[0])
 	}
+	d.measureHardware(ctx)
 	// Add keeps the monotonic clock, which a time that was typed lacks.
 	d.epoch = time.Now()
 	if !d.options.Start.IsZero() {
@@ -286,6 +291,7 @@ func (d *Drill) exercise(ctx context.Context) time.Duration {
 		}
 	}
 	wg.Go(func() { d.observe(running) })
+	wg.Go(func() { d.meterHost(running) })
 	for i, s := range d.scenario.Faults {
 		if err := d.step(ctx, s); err != nil {
 			d.aborted = true

@@ -10,6 +10,7 @@ import (
 	"requorum/internal/lab/drill/report"
 	"requorum/internal/lab/sim"
 	"requorum/internal/wire/access"
+	"requorum/internal/wire/api"
 )
 
 // subject is whatever keeps the clusters alive: Requorum, or a contender.
@@ -22,7 +23,11 @@ type subject interface {
 }
 
 // product is Requorum, reached as its users reach it.
-type product struct{ *access.Client }
+type product struct {
+	*access.Client
+	// shard names this drill's clusters, if it has only some. Each asks for its own, or the shards would be a load on the operators.
+	shard []fleet.ClusterName
+}
 
 func (p product) Connect(ctx context.Context, name fleet.ClusterName) ([]string, *tls.Config, error) {
 	tenant, err := p.TenantAs(ctx, name, "root") // in case its auth is on
@@ -36,8 +41,21 @@ func (p product) Connect(ctx context.Context, name fleet.ClusterName) ([]string,
 func (product) Arm(context.Context) error { return nil }
 
 func (p product) Clusters(ctx context.Context) ([]message.Summary, error) {
+	if p.shard != nil {
+		return access.Read(ctx, p.Client, api.GetSummaries, p.shard)
+	}
 	view, err := p.Overview(ctx)
 	return view.Clusters, err
+}
+
+// shardNames returns nil for a drill that is not one of several shards.
+func (d *Drill) shardNames() (names []fleet.ClusterName) {
+	for i, spec := range d.scenario.Fleet.Clusters {
+		if d.options.Shards > 1 && i%d.options.Shards == d.options.Shard {
+			names = append(names, spec.Name)
+		}
+	}
+	return names
 }
 
 // start brings up the fleet and its subject, or finds the running ones.
@@ -61,7 +79,7 @@ func (d *Drill) start(ctx context.Context) (err error) {
 	if o.Contender != report.Requorum {
 		err = d.startContender(ctx)
 	} else if d.Admin, err = access.Open(o.Dir); err == nil {
-		d.subject = product{d.Admin}
+		d.subject = product{d.Admin, d.shardNames()}
 	}
 	if err == nil && !o.Attach {
 		d.logf("started in %s", report.Seconds(time.Since(began)))

@@ -20,6 +20,10 @@ var (
 	Assess = rpc.New[fleet.ClusterName, message.Assessment]("admin/assess", pki.Admin, pki.Viewer)
 	// GetStatus needs no ledger quorum.
 	GetStatus = rpc.New[StatusRequest, Status]("admin/status", pki.Admin, pki.Viewer)
+	// GetSummaries is the rows of GetOverview for some clusters, which costs less. It leaves out any that does not exist.
+	GetSummaries = rpc.New[[]fleet.ClusterName, []message.Summary]("admin/summaries", pki.Admin, pki.Viewer)
+	// GetTimelines is GetHistory with the recoveries' timelines.
+	GetTimelines = rpc.New[fleet.ClusterName, History]("admin/timelines", pki.Admin, pki.Viewer)
 	// GetHistory reads a cluster's record and certificates linearizably.
 	GetHistory = rpc.New[fleet.ClusterName, History]("admin/history", pki.Admin, pki.Viewer)
 	// ListOverrides returns every override ever given, oldest first.
@@ -122,6 +126,18 @@ type History struct {
 
 	Record       fleet.Cluster       `json:"record"`
 	Certificates []fleet.Certificate `json:"certificates"`
+	// Timelines are those of its recoveries that have one. Only GetTimelines gives them.
+	Timelines []fleet.Timeline `json:"timelines,omitzero"`
+}
+
+// TimelineOf returns that of the recovery which began a generation.
+func (h History) TimelineOf(g fleet.Generation) (_ fleet.Timeline, kept bool) {
+	for _, t := range h.Timelines {
+		if t.Generation == g {
+			return t, true
+		}
+	}
+	return fleet.Timeline{}, false
 }
 
 // PauseRequest is for one cluster, or for the fleet if Fleet is set.

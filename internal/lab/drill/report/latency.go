@@ -34,24 +34,28 @@ func (h *Histogram) merge(other Histogram) {
 	}
 }
 
-func (h *Histogram) p99() Seconds {
+func (h *Histogram) p99() Seconds { return h.percentile(99) }
+
+func (h *Histogram) percentile(p int) Seconds {
 	total, seen := 0, 0
 	for _, n := range *h {
 		total += n
 	}
 	for _, bucket := range slices.Sorted(maps.Keys(*h)) {
 		seen += (*h)[bucket]
-		if seen*100 >= total*99 {
+		if seen*100 >= total*p {
 			return Seconds(math.Pow(growth, float64(bucket)) * float64(time.Microsecond))
 		}
 	}
 	return 0
 }
 
-// Latency is that of the writes to the clusters that kept quorum, at their stable addresses. A write
+// Latency is that of the writes to some clusters, at their stable addresses. A write
 // that failed counts as the whole time-out.
 type Latency struct {
 	Before Histogram `json:"before"`
+	// InOutage has those that met the fault, or were sent before their cluster's first outage ended.
+	InOutage Histogram `json:"inOutage,omitzero"`
 	// InRepair runs from when each cluster had a leader again until the whole fleet was at full size.
 	InRepair Histogram `json:"inRepair"`
 	After    Histogram `json:"after"`
@@ -71,6 +75,7 @@ func (l *Latency) Window(since time.Duration) *Histogram {
 // Merge adds other's counts.
 func (l *Latency) Merge(other Latency) {
 	l.Before.merge(other.Before)
+	l.InOutage.merge(other.InOutage)
 	l.InRepair.merge(other.InRepair)
 	l.After.merge(other.After)
 	for i, h := range other.Windows {

@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/drill/history"
+	"requorum/internal/lab/drill/hostmeter"
 )
 
 // Version is that of the JSON.
@@ -82,6 +83,8 @@ type Cluster struct {
 	Generations []fleet.Generation `json:"generations"`
 	// Paths says how each new generation came about, opened or not.
 	Paths []fleet.Path `json:"paths,omitempty"`
+	// Recovery is nil if it had none, or no timeline was kept.
+	Recovery *Recovery `json:"recovery,omitzero"`
 	// ScheduledFirst is set if it lost quorum, and the scheduler got a call for it before it was writable.
 	ScheduledFirst bool `json:"scheduledFirst,omitempty"`
 	// Mirrored is when it was at full size with its mirrors in force again, if it has any.
@@ -175,7 +178,12 @@ type Report struct {
 	Costs    *Costs    `json:"costs,omitempty"`
 	Events   []Event   `json:"events"`
 	Clusters []Cluster `json:"clusters"`
-	Latency  Latency   `json:"latency"`
+	// Latency is that of the clusters that kept quorum, and LostLatency that of the others.
+	Latency     Latency  `json:"latency"`
+	LostLatency Latency  `json:"lostLatency,omitzero"`
+	Hardware    Hardware `json:"hardware,omitzero"`
+	// Meters has each host's samples from around the first fault.
+	Meters [][]hostmeter.Sample `json:"meters,omitzero"`
 }
 
 // Spread describes a set of times.
@@ -231,6 +239,10 @@ type Summary struct {
 	// FirstOutage is the headline without the later outages, and LaterOutages is those, in any cluster that had some.
 	FirstOutage  Spread `json:"firstOutage,omitzero"`
 	LaterOutages Spread `json:"laterOutages,omitzero"`
+	// OfLost and OfKept say where the time went, for the clusters that lost quorum and for those that were hit and kept it.
+	OfLost *Breakdown `json:"ofLost,omitzero"`
+	OfKept *Breakdown `json:"ofKept,omitzero"`
+	Hosts  HostsUse   `json:"hosts,omitzero"`
 }
 
 // Requorum is the contender's name in a run of the product itself.
@@ -298,6 +310,7 @@ func (r *Report) Summarize() {
 		s.WorstP99 = max(s.WorstP99, h.p99())
 	}
 	s.Crowd = crowdOf(r.Clusters)
+	s.OfLost, s.OfKept, s.Hosts = r.breakDown(true, recoveryLimit), r.breakDown(false, electionLimit), r.hostsUse()
 	r.Summary = s
 }
 
@@ -325,6 +338,7 @@ func Merge(shards []*Report) (*Report, error) {
 	first := shards[0]
 	all := *first
 	all.Shards, all.Problems, all.Clusters, all.Latency = 1, []string{}, nil, Latency{}
+	all.LostLatency, all.Meters = Latency{}, nil
 	for i, s := range shards {
 		switch {
 		case s.Scenario != first.Scenario || s.Seed != first.Seed || s.Shards != first.Shards || !s.Started.Equal(first.Started):
@@ -339,6 +353,10 @@ func Merge(shards []*Report) (*Report, error) {
 		}
 		all.Clusters, all.Length = append(all.Clusters, s.Clusters...), max(all.Length, s.Length)
 		all.Latency.Merge(s.Latency)
+		all.LostLatency.Merge(s.LostLatency)
+		for _, samples := range s.Meters {
+			all.AddMeter(samples)
+		}
 		// The counters are the whole fleet's, and a shard sees only its own host's operators.
 		if c := all.Costs; c != nil && s.Costs != nil {
 			all.Costs = &Costs{

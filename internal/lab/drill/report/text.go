@@ -68,6 +68,7 @@ func (r *Report) Text(w io.Writer) {
 	}
 	fmt.Fprint(w, "\n\n")
 	r.groups(w)
+	r.breakdownText(w)
 	table, s := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), r.Summary
 	fmt.Fprintf(table, "\ntraffic\t%d requests in %s; %d writes acknowledged, %d failed or unknown\n", s.Requests, r.Length, s.Acknowledged, s.FailedWrites)
 	fmt.Fprintf(table, "failed at the gateway\t%s\n", cmp.Or(counted(s.Failures), "none"))
@@ -113,10 +114,6 @@ func (r *Report) Text(w io.Writer) {
 	}
 	if s.Mirrored.Clusters > 0 {
 		fmt.Fprintf(table, "and mirrored again\t%s, over %d clusters\n", s.Mirrored, s.Mirrored.Clusters)
-	}
-	if s.LaterOutages.Clusters > 0 {
-		fmt.Fprintf(table, "later outages\t%s, over %d clusters\n", s.LaterOutages, s.LaterOutages.Clusters)
-		fmt.Fprintf(table, "first outage alone\t%s\n", s.FirstOutage)
 	}
 	if s.Writable != nil && s.Writable.Clusters > 0 {
 		which := "that lost quorum"

@@ -330,6 +330,18 @@ func (t *Tenant) Writable() bool {
 	return false
 }
 
+// AnsweredSince reports whether a probe that was sent after a time has been acknowledged.
+func (t *Tenant) AnsweredSince(sent time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range slices.Backward(t.probes) {
+		if p.Start < sent || p.Answered {
+			return p.Start >= sent
+		}
+	}
+	return false
+}
+
 // Acknowledged counts the writes acknowledged so far.
 func (t *Tenant) Acknowledged() int {
 	t.mu.Lock()

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -40,13 +41,16 @@ func (c *confirmation) holdSparingly(ctx context.Context, holder place.Holder, a
 			return reply, 0, err
 		}
 		// One that has restarted may have read its floor from the page cache. An offer has it synced.
-		if fedByLeader && reply.Restarted == "" && o.history.Shared(reply.Floor) >= o.history.Revision {
-			if reply.Floor.Epoch() != o.history.Epoch() {
-				return reply, was.has, nil
+		if has := was.has; fedByLeader && reply.Restarted == "" {
+			if reply.Floor.Epoch() == o.history.Epoch() && o.history.Shared(reply.Floor) >= min(reply.Floor.Revision, o.history.Revision) {
+				has = max(has, min(reply.Last, o.last.Index))
 			}
-			return reply, max(was.has, min(reply.Last, o.last.Index)), nil
+			if o.history.Shared(reply.Floor) >= o.history.Revision {
+				return reply, has, nil
+			}
+			req.Batches = slices.DeleteFunc(slices.Clone(req.Batches), func(b place.Batch) bool { return b.Last.Index <= has })
 		}
-		if fedByLeader {
+		if fedByLeader && reply.Floor == was.Floor { // a leader that is only slow is still waited for
 			c.holders.change(holder, func(now *contact) { now.unfed = time.Now() })
 		}
 	}

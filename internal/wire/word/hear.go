@@ -15,8 +15,9 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// A relay tells the operator whom it has not reached after passWait, or after rehearsalWait, which allows for handshakes.
-const passWait, rehearsalWait = detect.Beat / 2, 3 * detect.Timeout
+// A relay passes on no word that says what it has heard within sameFor. In a rehearsal it waits rehearsalWait for the
+// others' answers, which allows for handshakes.
+const sameFor, rehearsalWait = detect.Beat / 2, 3 * detect.Timeout
 
 // Hearer is a machine's end. It is safe for concurrent use.
 type Hearer struct {
@@ -29,17 +30,13 @@ type Hearer struct {
 
 	mu     sync.Mutex
 	clocks map[fleet.OperatorID]*clock
-	// passings has what this machine has lately passed on.
-	passings []*passing
+	// recent has the news that this machine has just heard or passed on.
+	recent []recentNews
 }
 
-// passing is one round of calls to a rack.
-type passing struct {
+type recentNews struct {
 	Tidings
-	began time.Time
-	// reached may be read once ended is closed.
-	ended   chan struct{}
-	reached []fleet.MachineID
+	at time.Time
 }
 
 // SetClock takes an operator's time from its answer to a report.
@@ -68,7 +65,10 @@ func (h *Hearer) Mount(mux *http.ServeMux) {
 		if err != nil {
 			return none, err
 		}
-		return none, h.hear(w, signer)
+		if err = h.hear(w, signer); err == nil {
+			h.noteNews(w.Tidings)
+		}
+		return none, err
 	})
 }
 
@@ -85,42 +85,34 @@ func (h *Hearer) hear(w word, signer fleet.OperatorID) error {
 	return err
 }
 
-// relay passes a word on even if this machine has heard it, or can't take it. Each of the others judges it for itself.
+// relay passes a word on even if this machine can't take it, since each of the others judges it for itself. For a
+// rehearsal it returns the machines that did not take it. For news it answers at once: if the operator took a busy rack for
+// one that is not being told, it would send more words just when the rack has least time for them.
 func (h *Hearer) relay(ctx context.Context, s pki.Statement) ([]fleet.MachineID, error) {
 	w, signer, err := open(h.Credentials, s)
 	if err != nil {
 		return nil, err
 	}
-	own, earlier := h.beginPassing(w.Tidings)
-	defer close(own.ended)
-	if earlier != nil { // every operator says the same, and a machine needs it from only one
-		<-earlier.ended
-		own.reached = slices.Clone(earlier.reached)
-	}
-	unreached := func() []Recipient {
-		return slices.DeleteFunc(slices.Clone(w.To), func(r Recipient) bool { return slices.Contains(own.reached, r.Machine) })
-	}
-	wait := passWait
+	passTo := func(to Recipient) error { return h.passTo(context.WithoutCancel(ctx), to, s, w, signer) }
 	if len(w.News) == 0 {
-		wait = rehearsalWait
+		reached := reach(w.To, rehearsalWait, passTo)
+		return slices.DeleteFunc(machinesOf(w.To), func(id fleet.MachineID) bool { return slices.Contains(reached, id) }), nil
 	}
-	own.reached = append(own.reached, reach(unreached(), wait, func(to Recipient) error { return h.passTo(context.WithoutCancel(ctx), to, s, w, signer) })...)
-	return machinesOf(unreached()), nil
+	if h.noteNews(w.Tidings) {
+		go reach(w.To, 0, passTo)
+	}
+	return nil, nil
 }
 
-// beginPassing also returns the last round that had the same news, if that has only just begun.
-func (h *Hearer) beginPassing(t Tidings) (own, earlier *passing) {
+// noteNews reports whether the tidings are new. If not, this machine or the rack's other relay is passing the same on already.
+func (h *Hearer) noteNews(t Tidings) (isNew bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.passings = slices.DeleteFunc(h.passings, func(p *passing) bool { return time.Since(p.began) > passWait })
-	for _, p := range h.passings {
-		if len(t.News) > 0 && reflect.DeepEqual(p.Tidings, t) {
-			earlier = p
-		}
+	h.recent = slices.DeleteFunc(h.recent, func(r recentNews) bool { return time.Since(r.at) > sameFor })
+	if isNew = !slices.ContainsFunc(h.recent, func(r recentNews) bool { return reflect.DeepEqual(r.Tidings, t) }); isNew {
+		h.recent = append(h.recent, recentNews{t, time.Now()})
 	}
-	own = &passing{Tidings: t, began: time.Now(), ended: make(chan struct{})}
-	h.passings = append(h.passings, own)
-	return own, earlier
+	return isNew
 }
 
 // reach calls them all at once, and returns those that have answered within the wait.

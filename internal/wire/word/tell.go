@@ -17,7 +17,7 @@ import (
 const (
 	// mostOnRoute bounds a relay's calls and a word's size. A larger rack has several routes.
 	mostOnRoute = 32
-	// The second relay is called if the first has not reached every machine within secondAfter. Both are given up on
+	// The second relay is called if the first has not answered within secondAfter. Both are given up on
 	// after tellWait, which leaves time to tell those machines directly before their members' own time-outs.
 	secondAfter, tellWait = detect.AnswerWait, detect.Timeout / 2
 	// rehearseEvery is well within the minute for which an unused connection is kept. A route that has changed, or that
@@ -91,11 +91,11 @@ func (t *Teller) due(wanted map[routeID][]Recipient) (ids []routeID) {
 	return ids[:min(len(ids), rehearsalsAtOnce)]
 }
 
-// rehearse uses both relays. The route that it replaces serves until then.
+// rehearse tries a route. The one that it replaces serves until then.
 func (t *Teller) rehearse(ctx context.Context, id routeID, r route) {
 	ctx, cancel := context.WithTimeout(ctx, rehearsalWait+detect.Timeout)
 	defer cancel()
-	missed := t.send(ctx, Tidings{}, r, 0)
+	missed := t.try(ctx, r)
 	r.reached = slices.DeleteFunc(r.machines(), func(id fleet.MachineID) bool { return slices.Contains(missed, id) })
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -112,7 +112,7 @@ func (t *Teller) rehearse(ctx context.Context, id routeID, r route) {
 }
 
 // Tell sends the tidings to every rack but those that are down. It returns
-// the machines that it expects to reach, and a function that waits, and then lists those of them that it has not.
+// the machines that it expects to reach, and a function that waits, and then lists those of them whose relays have not answered.
 func (t *Teller) Tell(ctx context.Context, tidings Tidings, down detect.Down) (expected map[fleet.MachineID]bool, missed func() []fleet.MachineID) {
 	t.mu.Lock()
 	routes := maps.Clone(t.routes)
@@ -123,7 +123,11 @@ func (t *Teller) Tell(ctx context.Context, tidings Tidings, down detect.Down) (e
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, tellWait)
 			defer cancel()
-			results <- slices.DeleteFunc(t.send(ctx, tidings, r, secondAfter), func(id fleet.MachineID) bool { return !slices.Contains(r.reached, id) })
+			if t.send(ctx, tidings, r) {
+				results <- nil
+			} else {
+				results <- r.reached
+			}
 		}()
 	}
 	expected = map[fleet.MachineID]bool{}
@@ -140,45 +144,56 @@ func (t *Teller) Tell(ctx context.Context, tidings Tidings, down detect.Down) (e
 	}
 }
 
-// send gives a word to one relay, and to the other after a wait. With no wait, both have answered when it returns.
-// It returns the machines that neither is known to have reached.
-func (t *Teller) send(ctx context.Context, tidings Tidings, r route, wait time.Duration) (missed []fleet.MachineID) {
-	missed, relays := r.machines(), r.relays()
-	signed, err := word{tidings, t.moment(), r.to}.sign(t.Credentials)
+// try gives an empty word to both relays. It returns the machines that any relay which answers has missed, or all if neither does.
+func (t *Teller) try(ctx context.Context, r route) (missed []fleet.MachineID) {
+	signed, err := word{Tidings{}, t.moment(), r.to}.sign(t.Credentials)
 	if err != nil {
-		return missed
+		return r.machines()
 	}
-	answers, called := make(chan []fleet.MachineID, len(relays)), 0
-	callNext := func() {
-		if called == len(relays) {
-			return
-		}
-		agent := relays[called].Agent
-		called++
-		go func() {
-			unreached, err := relay.Call(ctx, t.Agents, agent, signed)
-			if err != nil {
-				unreached = r.machines()
-			}
-			answers <- unreached
-		}()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	answered := false
+	for _, to := range r.relays() {
+		calls.Go(func() {
+			unreached, err := relay.Call(ctx, t.Agents, to.Agent, signed)
+			mu.Lock()
+			defer mu.Unlock()
+			missed, answered = append(missed, unreached...), answered || err == nil
+		})
 	}
-	if callNext(); wait == 0 {
-		callNext()
-	}
-	for answered, slow := 0, time.After(wait); answered < called; {
-		select {
-		case <-slow:
-		case unreached := <-answers:
-			answered++
-			missed = slices.DeleteFunc(missed, func(id fleet.MachineID) bool { return !slices.Contains(unreached, id) })
-		}
-		if len(missed) == 0 && wait > 0 {
-			break
-		}
-		callNext()
+	if calls.Wait(); !answered {
+		return r.machines()
 	}
 	return missed
+}
+
+// send gives a word to the first relay, and to the second if that one fails or is slow. It reports whether either took it.
+func (t *Teller) send(ctx context.Context, tidings Tidings, r route) (taken bool) {
+	signed, err := word{tidings, t.moment(), r.to}.sign(t.Credentials)
+	if err != nil {
+		return false
+	}
+	relays := r.relays()
+	answers := make(chan error, len(relays))
+	for called, failed := 0, 0; failed < len(relays); {
+		var slow <-chan time.Time
+		if called < len(relays) {
+			go func(agent string) {
+				_, err := relay.Call(ctx, t.Agents, agent, signed)
+				answers <- err
+			}(relays[called].Agent)
+			called, slow = called+1, time.After(secondAfter)
+		}
+		select {
+		case <-slow:
+		case err := <-answers:
+			if err == nil {
+				return true
+			}
+			failed++
+		}
+	}
+	return false
 }
 
 // moment returns one that no other word has.

@@ -31,7 +31,7 @@ const Life = detect.DownLife
 const purpose = "word of what is down"
 
 var (
-	// relay gives a word to a relay, which returns the machines that it could not reach. pass gives it to each of the others.
+	// relay gives a word to a relay, which in a rehearsal returns the machines that it could not reach. pass gives it to each of the others.
 	relay = rpc.New[pki.Statement, []fleet.MachineID]("agent/word/relay", pki.Operator)
 	pass  = rpc.New[pki.Statement, rpc.None]("agent/word", pki.Agent)
 )

@@ -114,7 +114,9 @@ func (s *site) startAgent(id fleet.MachineID) *testAgent {
 func (s *site) tell(down detect.Down) (expected map[fleet.MachineID]bool, missed []fleet.MachineID) {
 	s.relayed.Store(0)
 	expected, await := s.teller.Tell(s.t.Context(), zoneFell, down)
-	return expected, await()
+	missed = await()
+	time.Sleep(time.Millisecond) // a relay answers before it passes a word on
+	return expected, missed
 }
 
 func (s *site) requireEachHeardOnce(agents []*testAgent) {
@@ -157,7 +159,11 @@ func TestTheSecondRelayStandsInForADeadOne(t *testing.T) {
 		_, await := s.teller.Tell(t.Context(), zoneFell, nil)
 		time.Sleep(2 * secondAfter)
 		s.requireEachHeardOnce(slices.Concat(s.agents[:3], s.agents[4:]))
-		require.Equal(t, []fleet.MachineID{"m003"}, await())
+		require.Empty(t, await())
+
+		s.agents[4].hung.Store(true)
+		_, missed := s.tell(nil)
+		require.Len(t, missed, 5, "with both relays dead, the operator must tell the rack itself")
 	})
 }
 
@@ -171,30 +177,28 @@ func TestARelayPassesOnOnlyOneOfTheWordsThatSayTheSame(t *testing.T) {
 		}
 		s.teller.Rehearse(t.Context(), s.racks)
 		other.Rehearse(t.Context(), s.racks)
-		s.agents[0].SetClock("op0", api.ReportAck{Run: 8}) // so it takes only the other's word
 
-		_, missed := s.tell(nil)
-		require.Equal(t, []fleet.MachineID{"m000"}, missed)
+		s.tell(nil)
 		_, await := other.Tell(t.Context(), zoneFell, nil)
 		require.Empty(t, await())
+		_, err := relay.Call(t.Context(), other.Agents, s.agents[4].Agent, s.signed(creds, zoneFell))
+		require.NoError(t, err, "the second relay is called too, as by an operator that is slow to read its answers")
+		time.Sleep(Life)
 		s.requireEachHeardOnce(s.agents)
 	})
 }
 
-func TestTheOperatorLearnsWhomNeitherRelayReaches(t *testing.T) {
+func TestARehearsalShowsWhomTheRelaysDoNotReach(t *testing.T) {
 	bubble.Parallel(t, func(t *testing.T) {
 		s := newSite(t, 1, 5)
 		s.teller.Rehearse(t.Context(), s.racks)
 		s.agents[0].deaf.Store(true)
-		_, missed := s.tell(nil)
-		require.Equal(t, []fleet.MachineID{"m000"}, missed)
-		s.requireEachHeardOnce(s.agents[1:]) // though both relays passed it on
-
 		time.Sleep(rehearseEvery)
 		s.teller.Rehearse(t.Context(), s.racks)
 		expected, missed := s.tell(nil)
-		require.NotContains(t, expected, fleet.MachineID("m000"), "the next time it is known beforehand")
+		require.NotContains(t, expected, fleet.MachineID("m000"))
 		require.Empty(t, missed)
+		s.requireEachHeardOnce(s.agents[1:])
 
 		s.agents[0].deaf.Store(false)
 		time.Sleep(firstRetry)

@@ -3,14 +3,17 @@
 package acceptance
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"requorum/client"
 	"requorum/internal/core/fleet"
@@ -187,4 +190,71 @@ func TestAnOperatorExitsIfTheOthersAreFromBeforeRelease01(t *testing.T) {
 	u.eventually(func(t *assert.CollectT) { old.mustRun(t, "machines") })
 	stop()
 	u.requireExit(3, "upgrade every part to 0.1 first", "serve", dir("op0"))
+}
+
+// The hosts drill goes back after recoveries. This goes back after the orders that people give.
+func TestAFleetGoesBackAfterARestoreADeletionAndARebuild(t *testing.T) {
+	t.Parallel()
+	old := program(t, build01)
+	h := madeBy(t, old)
+	current, last := h.binary, h
+	last.binary = old
+	upgrade := func() {
+		h.restartOn(current, slices.Concat([]string{h.operator}, h.machines)...)
+		h.awaitOutput("upgrade finish", "status")
+		h.await(message.Healthy, 1)
+	}
+	// replace leaves a deleted key and a compaction in the database.
+	replace := func(gone, key string) (revision int64) {
+		etcd := h.members()
+		h.eventually(func(c *assert.CollectT) {
+			_, err := etcd.Delete(t.Context(), gone)
+			require.NoError(c, err)
+		})
+		revision = h.put(etcd, key)
+		_, err := etcd.Compact(t.Context(), revision, clientv3.WithCompactPhysical())
+		require.NoError(t, err)
+		return revision
+	}
+
+	upgrade()
+	wanted := fmt.Sprint(replace("before", "upgraded"))
+	h.run("backup", "shop")
+	h.awaitArchived(h.put(h.members(), "mistake"))
+	h.run("restore", "shop", "--to-revision", wanted, "--accept-data-loss", "--reason", "a mistake")
+	h.await(message.Healthy, 2)
+	h.run("restore", "shop", "--to-revision", wanted, "--as", "gone")
+	h.run("delete", "gone", "--destroy-data")
+	h.eventually(func(t *assert.CollectT) { require.Len(t, report[[]message.Summary](t, h.user, "list"), 1) })
+	h.stop[h.operator]()
+	h.rebuild()
+	h.await(message.Healthy, 2)
+	etcd := h.members()
+	for range 20 { // only a database of some size has its index saved, which 0.1 knows nothing of
+		h.eventually(func(c *assert.CollectT) {
+			_, err := etcd.Put(t.Context(), "upgraded", strings.Repeat("v", 1<<20))
+			require.NoError(c, err)
+		})
+	}
+	h.run("backup", "shop")
+
+	t.Log("release 0.1 reads all that this one wrote")
+	h.restartOn(old, append(slices.Clone(h.machines), h.operator)...)
+	last.eventually(func(t *assert.CollectT) {
+		status := report[api.Status](t, last.user, "status")
+		require.Equal(t, []int{1, 0, 0}, []int{status.Counts.Healthy, status.SilentMachines, status.Outdated})
+	})
+	last.awaitOnlyKeys(last.members(), "upgraded")
+	last.run("audit")
+	last.run("events")
+	require.Len(t, report[[]fleet.Override](t, last.user, "overrides"), 2, "the restore and the rebuild")
+	last.run("restore", "shop", "--latest", "--as", "copy")
+	last.awaitOnlyKeys(last.membersOf("copy"), "upgraded")
+	replace("upgraded", "back")
+
+	t.Log("nothing that this release had saved hides what 0.1 has written since")
+	upgrade()
+	h.run("upgrade", "finish")
+	h.awaitOnlyKeys(h.members(), "back")
+	h.awaitOutput("its members pass", "verify", "shop") // this fleet has no gateway
 }

@@ -97,6 +97,9 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Filling joiners before they join](decisions/filling-joiners.md). Who is copied first, and from where.
 - [A copy in one pass](decisions/a-copy-in-one-pass.md). Proving, indexing and passing on a database while it arrives.
 - [A key store of our own](decisions/a-key-store-of-our-own.md). An index on disk, so that a member starts without reading its database.
+- [Reading a database in its file's order](decisions/reading-in-the-files-order.md). Why an old database was copied at a ninth of its disk's speed.
+- [A compaction that reads little, and one pace for a machine](decisions/a-compaction-that-reads-little.md). Compacting a database that is not in memory.
+- [A boot that makes progress](decisions/a-boot-that-makes-progress.md). Telling a slow boot from one that hangs.
 - [Stalls during a repair](decisions/stalls-during-a-repair.md). Comparisons, mirrors' backlogs, backups and slow appliers.
 - [A zone that returns is not copied again](decisions/a-zone-that-returns.md). Catching old volumes up from the log.
 - [Filling a rack](decisions/seats.md). Placement in a nearly full rack.
@@ -160,6 +163,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Forty overrides without a wildcard](decisions/overrides-from-a-file.md). Forty overrides at night.
 - [One list of copies, and none destroyed unread](decisions/one-list-of-copies.md). Destroying nothing unread.
 - [Each copy proves itself](decisions/each-copy-proves-itself.md). Checksums for bbolt's rows.
+- [Comparing by checksums, and scrubbing apart](decisions/comparing-by-checksums.md). What must be read before a spare copy goes.
 - [A copy is not a witness](decisions/copies-are-not-witnesses.md). Voting among copies, which was replaced.
 - [Copies in dispute answer nobody](decisions/disputed-copies.md). Copies that differ, which was replaced too.
 - [Detect a difference, and never choose](decisions/detect-and-never-choose.md). What replaced both.

@@ -244,7 +244,7 @@ func (s *Store) prove(ctx context.Context, names []fleet.ClusterName, earlier re
 			return survey, nil, err
 		}
 		// The volumes speak for a record only if nothing was decided while they were read.
-		if exists && (!was.MayLackDecisions() || !now.MayLackDecisions() || was.Generation != now.Generation) {
+		if exists && (!was.MayLackDecisions() || !now.MayLackDecisions() || !now.Hold.NeedsSurvey() || was.Generation != now.Generation) {
 			continue
 		}
 		next, known := restate.Record(s.CopyOf(now), found)

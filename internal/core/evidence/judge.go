@@ -46,6 +46,9 @@ func Judge(c fleet.Case) Verdict {
 	have.addUncounted(c)
 	copies := slices.Clone(have.logs)
 	have.addOlder(c)
+	if c.Base != "" {
+		have.bases = slices.DeleteFunc(have.bases, func(base Copy) bool { return base.Volume != c.Base })
+	}
 	if c.Archive != nil && (c.Earlier == nil || c.Earlier.Kind() == fleet.SameHistory) {
 		have.archived = c.Archive.Last
 	}

@@ -7,12 +7,12 @@ import "fmt"
 
 // MayBlockBehindStore reports whether the cluster serves, or would again with no word from a person or a survey.
 func (c Cluster) MayBlockBehindStore() bool {
-	return c.Opened != 0 && c.Hold == nil && c.Dispute == "" && c.Override == nil && !c.AwaitsOverride() && !c.Deleting && !c.Inherited
+	return c.Opened != 0 && c.Hold == nil && c.Dispute == "" && c.Override == nil && !c.AwaitsOverride() && !c.Deleting && !c.Inherited && !c.Will.Unsettled()
 }
 
 // ServesOwnHistory reports whether the cluster is open, and nothing on record speaks against what it serves.
 func (c Cluster) ServesOwnHistory() bool {
-	return c.Phase == Open && c.Hold == nil && c.Dispute == "" && c.Override == nil && !c.Deleting
+	return c.Phase == Open && c.Hold == nil && c.Dispute == "" && c.Override == nil && !c.Deleting && !c.Will.Unsettled()
 }
 
 // BlockBehindStore blocks a cluster whose log does not go on from the store's last entry.

@@ -115,6 +115,8 @@ type Case struct {
 	Disputed bool `json:"disputed,omitempty"`
 	// Mirrors are those in force when their generations closed. Only Opened's are evidence.
 	Mirrors []MirrorWitness `json:"mirrors,omitempty"`
+	// Base, if set, is the only volume that may be the source. It is the heir, under a will.
+	Base VolumeID `json:"base,omitzero"`
 	// Archive is the base of last resort. It is set only if it was needed.
 	Archive *Archive `json:"archive,omitempty"`
 	// Backups from before History were given up, or may have been. An override must leap past it, and past LeapPast.

@@ -114,6 +114,8 @@ type State struct {
 	Proposal *Proposal `json:"proposal,omitempty"`
 	// Override is a data-loss override that has not been carried out yet.
 	Override *Override `json:"override,omitempty"`
+	// Will reserves the next generation for one survivor (rule 23).
+	Will *Will `json:"will,omitzero"`
 	// Verified are the members whose hashes were last found equal, and that had read and checked all of their rows.
 	Verified []MemberID `json:"verified,omitempty"`
 	// Dispute says how copies that are each sound were found to differ. No member answers clients, and
@@ -325,7 +327,7 @@ func (c Cluster) Clone() Cluster {
 func (c Cluster) Settled() bool {
 	unsettled := slices.ContainsFunc(c.Members, func(m Member) bool { return m.Role != Voter || m.Evict != nil })
 	down := !c.DownSince.IsZero() && c.Dispute == "" // a dispute waits for a person, and needs no look
-	return c.Phase == Open && len(c.Members) == c.Spec.Members && !unsettled && c.Blocked == nil && c.Override == nil && !down && !c.Deleting
+	return c.Phase == Open && len(c.Members) == c.Spec.Members && !unsettled && c.Blocked == nil && c.Override == nil && !down && !c.Deleting && !c.Will.Unsettled()
 }
 
 // WhyNoLastBackup says why the cluster is deleted without one, or is empty. One whose record is unproved may still serve.

@@ -8,7 +8,7 @@ type Hold Block
 // HoldKind says what is in doubt, and so what can end a hold.
 type HoldKind uint8
 
-// The kinds of hold. All but the first three come from a rebuild of the ledger, and end when a later survey proves the record.
+// The kinds of hold. Those from HeldUnread to HeldForStore come from a rebuild of the ledger, and end when a later survey proves the record.
 const (
 	// NotHeld is the kind of a nil hold.
 	NotHeld HoldKind = iota
@@ -28,7 +28,12 @@ const (
 	HeldCondemned
 	// HeldForStore means that the backup store, which would show an override or a deletion, has not been read.
 	HeldForStore
+	// HeldForHeir means that a will is contested, and nothing in reach shows whether the heir's generation opened.
+	HeldForHeir
 )
+
+// HeirUnread is the cause of that last hold.
+const HeirUnread Reason = "heir-unread"
 
 // Kind is the one place that reads the kind from the stored fields, which are the same in every release.
 func (h *Hold) Kind() HoldKind {
@@ -47,6 +52,8 @@ func (h *Hold) Kind() HoldKind {
 		return HeldCondemned
 	case h.Cause == StoreAway:
 		return HeldForStore
+	case h.Cause == HeirUnread:
+		return HeldForHeir
 	case h.Plan == "":
 		return HeldContradicted
 	}
@@ -61,11 +68,14 @@ func (h *Hold) Block() *Block { return (*Block)(h) }
 func (h *Hold) Restated() bool { return h != nil && h.Kind() != HeldContradicted }
 
 // Seals reports whether the members must be stopped. Voters that are all in touch renew each other's leases, so only a
-// seal stops a cluster that the store or a later namesake speaks against. Under any other hold they serve on.
+// seal stops a cluster that the store, a later namesake or its own will speaks against. Under any other hold they serve on.
 func (h *Hold) Seals() bool {
 	kind := h.Kind()
-	return kind == HeldBehindStore || kind == HeldCondemned || kind == HeldContested
+	return kind == HeldBehindStore || kind == HeldCondemned || kind == HeldContested || kind == HeldForHeir
 }
+
+// NeedsSurvey reports whether only the ledger's survey of the volumes can end the hold.
+func (h *Hold) NeedsSurvey() bool { return h != nil && h.Kind() != HeldForHeir }
 
 // BehindStore reports whether the cluster is held for lacking what the backup store has.
 func (s State) BehindStore() bool { return s.Hold.Kind() == HeldBehindStore }

@@ -74,8 +74,10 @@ func (c *Cluster) withdraw() {
 		c.Mirrors[i].Keep = was.Mirror(m.ID) != nil && was.Mirror(m.ID).Keep
 	}
 	c.Lapsed = append(slices.Clip(c.Lapsed), Gap{After: was.Seated(), Before: c.Generation + 1})
-	if was.Hold != nil {
+	if was.Hold.NeedsSurvey() {
 		c.Lapsed[len(c.Lapsed)-1].Doubted = was.NextGeneration() - 1
+	}
+	if c.Will = was.Will; was.Hold != nil {
 		c.Hold, c.Sighted = was.Hold, was.Sighted
 	}
 	c.Members, c.Retired, c.Origin, c.Losses = was.Members, was.Retired, was.Origin, was.Losses

@@ -140,7 +140,7 @@ func (h LedgerHistory) Shared(f LedgerFloor) int64 {
 
 // NeedsHeldFloor reports whether a change of the record is a decision: one that could lose a write if the ledger forgot it.
 func (c Cluster) NeedsHeldFloor(before Cluster) bool {
-	return c.Opened != before.Opened || c.Generation != before.Generation || slices.ContainsFunc(c.Mirrors, func(m Mirror) bool {
+	return c.Will.At(WillInEffect) && !before.Will.At(WillInEffect) || c.Opened != before.Opened || c.Generation != before.Generation || slices.ContainsFunc(c.Mirrors, func(m Mirror) bool {
 		was := before.Mirror(m.ID)
 		return m.State == Released && (was == nil || was.State != Released)
 	})

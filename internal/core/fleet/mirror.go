@@ -155,6 +155,8 @@ type MirrorTestimony struct {
 	Quiet time.Duration `json:"quiet,omitzero"`
 	// Served says that it has held a client's write of its own generation, which therefore opened. It goes into no certificate.
 	Served bool `json:"served,omitzero"`
+	// Unused says that it is a standby which is intact, and has taken no save. Fault is then Empty.
+	Unused bool `json:"unused,omitzero"`
 	// Ending is added by an operator whose planner asked for it.
 	Ending *Ending `json:"-"`
 }

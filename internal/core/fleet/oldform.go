@@ -37,6 +37,7 @@ func (c Cluster) oldForm() Cluster {
 	for i := range c.Outages {
 		c.Outages[i].StartUnknown = false
 	}
+	c.Will = nil    // none is made until the version is raised
 	c.Partial = nil // no such deletion is accepted until the version is raised
 	if c.LastWritesOwed {
 		c.LastWritesOwed, c.Baseless = false, owedIn01
@@ -45,6 +46,13 @@ func (c Cluster) oldForm() Cluster {
 }
 
 func (c Certificate) oldForm() Certificate {
+	c.Case.Base, c.Case.Mirrors = "", slices.Clone(c.Case.Mirrors) // only wills set these
+	for i, m := range c.Case.Mirrors {
+		if m.Testimony != nil {
+			c.Case.Mirrors[i].Testimony = new(*m.Testimony)
+			c.Case.Mirrors[i].Testimony.Unused = false
+		}
+	}
 	c.StartUnknown = false
 	return c
 }

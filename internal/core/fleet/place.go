@@ -54,9 +54,9 @@ func (m MachineID) Place() Place { return Place{level: MachineLevel, name: strin
 
 // Site is where a machine is.
 type Site struct {
-	Zone    Zone
-	Rack    Rack
-	Machine MachineID
+	Zone    Zone      `json:"zone"`
+	Rack    Rack      `json:"rack"`
+	Machine MachineID `json:"machine"`
 }
 
 // RackPlace is its rack as a place.

@@ -71,11 +71,12 @@ type Marks struct {
 // a record that was read after the volume, or that a compare-and-swap then finds unchanged.
 func (c Cluster) Contradiction(m Marks) string {
 	closed := c.Generation
-	if c.Phase != Closing {
+	if c.Phase != Closing && !c.Will.At(WillInEffect) { // which lets the heir seal the open generation
 		closed--
 	}
 	switch {
 	case m.UID != c.UID || c.HasRetired(m.Volume): // a rebuild retires what it can't account for
+	case c.Will.At(WillInEffect) && m.Identity == c.Will.Heir && m.SealedThrough <= closed && m.Opened <= c.Opened:
 	case c.WasSkipped(m.Generation()) && m.Opened < m.Generation():
 	case m.Generation() > c.Generation || uint32(m.Member) > c.Serial:
 		return fmt.Sprintf("it never issued member %s, which is on volume %s", m.Member, m.Volume)

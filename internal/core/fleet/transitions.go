@@ -28,8 +28,11 @@ func NewCluster(uid ClusterUID, spec Spec) Cluster {
 	return Cluster{UID: uid, Spec: spec, State: State{Phase: Closing}}
 }
 
-// Close ends the generation (rule 2).
-func (c *Cluster) Close() { c.Phase = Closing }
+// Close ends the generation (rule 2), and any that a will in effect has reserved.
+func (c *Cluster) Close() {
+	c.Phase = Closing
+	c.endWill()
+}
 
 // CloseForOverride ends the generation, and records the override that the next one is to carry out.
 func (c *Cluster) CloseForOverride(o Override) {
@@ -55,7 +58,7 @@ func (c *Cluster) CloseForDeletion() {
 func (c *Cluster) Begin() {
 	c.Generation, c.Phase = c.NextGeneration(), Opening
 	c.Proposal, c.Override, c.Hold = nil, nil, nil
-	c.Sighted = Sighted{}
+	c.Sighted, c.Will = Sighted{}, nil
 	c.SkipTo, c.Lineage, c.VotersChanged = 0, 0, 0
 }
 

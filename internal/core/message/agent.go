@@ -28,6 +28,8 @@ type VolumeState struct {
 	Aside fleet.Identity `json:"aside,omitzero"`
 	// Running is set while there is a process, even a paused one, or the agent is about to restart it.
 	Running bool `json:"running,omitempty"`
+	// Tenure is set while a member runs, if the agent can be an heir (rule 23).
+	Tenure fleet.Tenure `json:"tenure,omitzero"`
 	// Tuning is what the running member was started with.
 	Tuning fleet.Tuning `json:"tuning,omitzero"`
 	// Scrubbing is set while a large database is read in full for thorough testimony, and may yet finish.
@@ -54,6 +56,8 @@ type TestifyRequest struct {
 	Seal fleet.Generation `json:"seal,omitempty"`
 	// Freeze lets a member that runs and answers be sealed without being killed (rule 13).
 	Freeze bool `json:"freeze,omitempty"`
+	// Tenure is set by an heir. The request is refused unless it is the volume's present one.
+	Tenure fleet.Tenure `json:"tenure,omitzero"`
 	// PutBack, with a seal, makes the volume that member again if it is the one that an override set aside.
 	PutBack fleet.MemberID `json:"putBack,omitzero"`
 	// Thorough reads the whole database too. An override gives up every volume but one, so that one

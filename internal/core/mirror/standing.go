@@ -20,6 +20,8 @@ type Standing struct {
 	InForce bool `json:"inForce,omitempty"`
 	// Unwanted lets it delete the mirror.
 	Unwanted bool `json:"unwanted,omitempty"`
+	// Unnamed lets it delete a standby that has taken no save, since no will names it.
+	Unnamed bool `json:"unnamed,omitzero"`
 	// From is the entry that a mirror with none should begin after.
 	From fleet.Index `json:"from,omitempty"`
 	// Spare lets it drop the entries up to this one.
@@ -61,11 +63,13 @@ func (s Standing) Drops(short bool) fleet.Index {
 func Judge(c fleet.Cluster, floors fleet.Floors, keeper fleet.MachineID, ref Ref) Standing {
 	m := c.Mirror(ref.ID)
 	switch {
+	case c.UID == ref.Of.UID && c.Hold == nil && m == nil && ref.Of.Carried != 0:
+		return judgeStandby(c, floors, keeper, ref)
 	case c.UID != ref.Of.UID || c.Hold != nil || m == nil || m.Of != ref.Of || m.Keeper != keeper:
 		return Standing{} // the record can't explain it, which is no order to delete it (rule 18)
 	case m.State == fleet.Discarded:
 		return Standing{Unwanted: true}
-	case !m.Awaited() || m.Of.Generation() != c.Generation || c.Phase == fleet.Closing:
+	case !m.Awaited() || m.Of.Generation() != c.Generation || c.Phase == fleet.Closing || c.Will.At(fleet.WillInEffect):
 		return Standing{}
 	}
 	var others []fleet.FloorKey
@@ -83,6 +87,20 @@ func Judge(c fleet.Cluster, floors fleet.Floors, keeper fleet.MachineID, ref Ref
 		from = min(from, o.End().Index) // nothing is archived yet, so it must reach back to the base in the store, or the old mirrors
 	}
 	return Standing{Live: true, InForce: m.State == fleet.InForce, From: from, Spare: spare, Others: others}
+}
+
+// judgeStandby is for a mirror that may be a will's standby (rule 23). Once the will is made, its keeper must not make it
+// anew: an empty one would pass for proof that the heir never opened.
+func judgeStandby(c fleet.Cluster, floors fleet.Floors, keeper fleet.MachineID, ref Ref) Standing {
+	w := c.Will
+	if !w.At(fleet.WillDrafted, fleet.WillMade, fleet.WillInEffect) || !w.HasStandby(ref.ID, keeper) || w.Heir != ref.Of {
+		return Standing{Unnamed: true}
+	}
+	var voters []fleet.FloorKey
+	for _, m := range c.Members {
+		voters = append(voters, c.Identity(m).FloorKey())
+	}
+	return Standing{Live: true, InForce: !w.At(fleet.WillDrafted), From: spare(voters, floors)} // so that each old volume is a base for it
 }
 
 func isLoneVoter(c fleet.Cluster, v fleet.VolumeID) bool {

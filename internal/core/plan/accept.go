@@ -56,6 +56,8 @@ func checkPlan(c fleet.Cluster, look message.Assessment, req message.OverrideReq
 		return fleet.Refuse(fleet.Mismatch, "%s is being deleted", req.Cluster)
 	case c.Hold.Kind() == fleet.HeldForStore:
 		return fleet.Refuse(fleet.OutOfReach, "%s can't be overridden until the backup store is back, since the rebuilt ledger can't tell which generations were used", req.Cluster)
+	case c.Will.At(fleet.WillInEffect):
+		return fleet.Refuse(fleet.Mismatch, "%s may be recovering under its will", req.Cluster)
 	case block == nil:
 		return fleet.Refuse(fleet.Mismatch, "%s is not blocked, so it needs no override: %s", req.Cluster, look.Conclusion)
 	case block.Plan != req.Plan || c.UID != look.Record.UID || c.Generation != look.Record.Generation || c.Opened != look.Record.Opened:

@@ -26,7 +26,7 @@ const (
 func (p *planner) mayFreeze(v fleet.VolumeID) bool {
 	c, m := p.Cluster, p.Cluster.Member(v)
 	mayLead := m != nil && m.Role != fleet.Joining && !m.Short && !p.givenUp(*m)
-	return (mayLead || p.mayReturnRunning(v)) && c.Generation == c.Opened && c.Override == nil && !c.Deleting && c.Dispute == ""
+	return (mayLead || p.mayReturnRunning(v)) && (c.Generation == c.Opened || c.Will != nil && c.Hold == nil) && c.Override == nil && !c.Deleting && c.Dispute == ""
 }
 
 // waitForWitness holds a verdict that would do, for testimony that is on its way.

@@ -108,7 +108,10 @@ func (p *planner) withoutQuorum() {
 	if len(resumable) >= majority {
 		p.leaveSlowBehind()
 	}
-	p.close("There is no quorum, and the evidence of a majority is at hand")
+	invoked := p.invokeWill()
+	if !invoked {
+		p.close("There is no quorum, and the evidence of a majority is at hand")
+	}
 }
 
 // alarmed reports whether a voter says that it has heard no majority for as long as an election takes, or a lone

@@ -109,7 +109,7 @@ func (p *planner) tendMirrors(quorum *message.MemberState) {
 }
 
 func (p *planner) adjustMirrors(quorum *message.MemberState, mayAttach func(fleet.Member) bool) {
-	if p.next.Phase == fleet.Closing || p.next.Hold != nil || p.next.Generation != p.Cluster.Generation {
+	if p.next.Phase == fleet.Closing || p.next.Hold != nil || p.next.Generation != p.Cluster.Generation || p.next.Will.Unsettled() {
 		return
 	}
 	if quorum != nil && !slices.Equal(votersOf(p.Cluster), votersOf(p.next)) {

@@ -83,6 +83,10 @@ type Policy struct {
 	Rebalance bool
 	// Cold replaces surviving volumes with empty ones, where they could rejoin warm.
 	Cold bool
+	// Wills gives each exposed cluster a will (rule 23), which takes the ledger's three writes off the path of its recovery.
+	// Only the seeded simulation sets it. Turn it on once agents and keepers take the Standby and Word steps, and the
+	// rest of the list in journal/decisions/wills.md is done.
+	Wills bool
 	// Clusters is how many the fleet has.
 	Clusters int
 }
@@ -146,6 +150,8 @@ type Seen struct {
 	// Testimony is the latest that this operator took, and TestifiedAt is when.
 	Testimony   *fleet.Testimony
 	TestifiedAt time.Time
+	// Heir is its agent's latest reply to the word of a will.
+	Heir *message.HeirReply
 	// Likeness is the latest result of a CompareOld step in this generation.
 	Likeness *Likeness
 	// OwnerDeleted is set if the agent shows the data of another cluster, and a person has deleted that one.

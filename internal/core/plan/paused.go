@@ -10,8 +10,9 @@ import (
 	"requorum/internal/core/message"
 )
 
-// A paused cluster is neither recovered nor repaired. This file has the four things that go on all the same:
+// A paused cluster is neither recovered nor repaired. This file has the five things that go on all the same:
 //
+//   - A will that took effect before the pause runs its course, since its heir may be serving. None is contested.
 //   - An override lapses if the cluster serves again. It would otherwise wait for the next outage.
 //   - A cluster that is held behind the store is sealed, since its voters would renew each other's leases.
 //   - A mirror that holds its member up is released. It is the fleet's own doing, and must not shut a cluster whose voters run.
@@ -27,6 +28,8 @@ func DueInPause(c *fleet.Cluster, reports detect.Survey, sight detect.Sight) boo
 		return seen.Known && seen.Running && !seen.Sealed
 	}
 	switch {
+	case c.Will.At(fleet.WillInEffect) && c.Hold == nil:
+		return true
 	case c.Deleting:
 		return false
 	case c.Override != nil:
@@ -56,6 +59,8 @@ func nextInPause(o Observation, memory Memory) Decision {
 	}
 	p.conclude("The cluster is paused.")
 	switch c := &p.Cluster; {
+	case c.Will.At(fleet.WillInEffect) && c.Hold == nil:
+		p.awaitHeir()
 	case c.Deleting:
 	case c.Override != nil && lapsesInPause(c, o.Reports):
 		p.next.Override, p.next.Blocked = nil, c.Hold.Block()

@@ -60,6 +60,10 @@ func next(o Observation, memory Memory) Decision {
 		out: Decision{Memory: Memory{}, Verdict: Recover, Problems: map[fleet.VolumeID]*fleet.Refusal{}},
 	}
 	p.dropLapsedTestimony()
+	willOnly := p.settleWill(heard)
+	if willOnly {
+		return p.endPass()
+	}
 	quorum := p.quorum()
 	p.noticeDispute(quorum)
 	p.confirmMirrors()
@@ -85,12 +89,18 @@ func next(o Observation, memory Memory) Decision {
 	p.readAbandoned()
 	p.deleteDiscarded()
 	p.noteLeaseBound(quorum)
+	p.tendWill()
+	return p.endPass()
+}
+
+// endPass puts on record what people are told of the cluster.
+func (p *planner) endPass() Decision {
 	p.next.Blocked = p.out.Block
 	// The time rides on a write that is made anyway, so that it outlives this operator.
 	if since, isDown := p.out.Memory[Condition{timer: down}]; isDown && p.next.DownSince.IsZero() && (p.next.Blocked != nil || p.next.Phase != fleet.Open) {
-		p.next.DownSince = o.Outage.Began(since)
+		p.next.DownSince = p.Outage.Began(since)
 	}
-	p.next.NoteOutage(o.Outage)
+	p.next.NoteOutage(p.Outage)
 	return p.decision()
 }
 

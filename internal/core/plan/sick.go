@@ -61,7 +61,7 @@ func (o Observation) withoutSick() Observation {
 func nextWithoutSick(o Observation, memory Memory) (_ Decision, can bool) {
 	c := o.Cluster
 	ordinary := c.Opened == c.Generation && c.Blocked == nil && c.Override == nil && c.Provisional == nil && c.Hold == nil && c.Dispute == ""
-	if o.Remainder == nil || !ordinary || c.Deleting || c.Inherited || c.Phase == fleet.Opening {
+	if o.Remainder == nil || !ordinary || c.Deleting || c.Inherited || c.Phase == fleet.Opening || c.Will.Unsettled() {
 		return Decision{}, false
 	}
 	all, p := &planner{Observation: o, next: c}, &planner{Observation: o.withoutSick(), before: memory, next: c}

@@ -85,6 +85,9 @@ type Step struct {
 	// TestifyMirror and DeleteMirror go to the keeper on Machine, and have no Volume.
 	TestifyMirror *message.TestifyMirrorRequest
 	DeleteMirror  fleet.MirrorID
+	// Standby goes to a keeper too, and Word to the agent of the heir on Volume.
+	Standby *message.StandbyRequest
+	Word    *message.Word
 	// EndingOf has the operator add that generation's Ending to the mirror's testimony.
 	EndingOf   fleet.Generation
 	Compare    *CompareRequest
@@ -109,6 +112,9 @@ func (s Step) Call() scheduling.Call {
 func (s Step) Mirror() fleet.MirrorID {
 	if s.TestifyMirror != nil {
 		return s.TestifyMirror.ID
+	}
+	if s.Standby != nil {
+		return s.Standby.ID
 	}
 	return s.DeleteMirror
 }
@@ -156,6 +162,10 @@ func (s Step) Kind() string {
 		return "read mirror"
 	case s.DeleteMirror != "":
 		return "delete mirror"
+	case s.Standby != nil:
+		return "make standby"
+	case s.Word != nil:
+		return "send the word to"
 	case s.Renew:
 		return "renew"
 	case s.Propose != nil:

@@ -70,7 +70,7 @@ func (p *planner) releasedMirror(m fleet.Member, agent *message.VolumeState) str
 // sealedMirror says how a member's mirror shows that its generation was closed, or is empty. To release
 // that one would revive a majority that has been replaced.
 func (p *planner) sealedMirror(m fleet.Member) string {
-	if state := p.Volumes[m.Volume].word(); state != nil && p.Cluster.Phase != fleet.Closing {
+	if state := p.Volumes[m.Volume].word(); state != nil && p.Cluster.Phase != fleet.Closing && !p.Cluster.Will.Unsettled() {
 		for _, s := range state.Mirrors {
 			if on := p.Cluster.Mirror(s.ID); s.Sealed && (on == nil || on.State != fleet.Released) {
 				return fmt.Sprintf("it never closed generation %d, for which the mirror of %s is sealed", p.Cluster.Generation, m.Volume)

@@ -136,6 +136,7 @@ type Reply struct {
 	Member     *message.MemberState
 	Comparison *plan.Comparison
 	Likeness   *plan.Likeness
+	Heir       *message.HeirReply
 }
 
 // Turns at what the operator's clusters share. A turn is known by the ID of the call that asked for it. It is held

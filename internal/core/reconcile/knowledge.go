@@ -49,6 +49,7 @@ type result struct {
 	likeness      *plan.Likeness
 	comparedIn    fleet.Generation
 	deleteRefused *fleet.Refusal
+	heir          *message.HeirReply
 	// promised is the highest promise that its member was heard to have made.
 	promised message.Promised
 }
@@ -116,7 +117,10 @@ func (k *knowledge) forgetTestimony(c *fleet.Cluster) {
 	for _, found := range k.results {
 		found.testimony = nil
 	}
-	maps.DeleteFunc(k.mirrors, func(id fleet.MirrorID, _ fleet.MirrorTestimony) bool {
+	maps.DeleteFunc(k.mirrors, func(id fleet.MirrorID, t fleet.MirrorTestimony) bool {
+		if c.Will.HasStandby(id, t.Machine) { // which takes no save in this generation
+			return false
+		}
 		m := c.Mirror(id)
 		return m == nil || m.State != fleet.Discarded && m.Of.Generation() == c.Generation // no other takes a save
 	})
@@ -140,7 +144,7 @@ func (r *Reconciler) known(c *fleet.Cluster) map[fleet.VolumeID]plan.Seen {
 	age, doubted := r.view.Listed()
 	add := func(id fleet.Identity) {
 		v, found := id.Volume, r.of(id.Volume)
-		s := plan.Seen{Where: r.view.Volume(v), WhereAge: age, WhereDoubted: doubted, Testimony: found.testimony, TestifiedAt: found.testifiedAt, DeleteRefused: found.deleteRefused}
+		s := plan.Seen{Where: r.view.Volume(v), WhereAge: age, WhereDoubted: doubted, Testimony: found.testimony, TestifiedAt: found.testifiedAt, DeleteRefused: found.deleteRefused, Heir: found.heir}
 		if found.testifiedIn != c.Generation || c.Override != nil && !found.thorough {
 			s.Testimony = nil // so that it is taken again, in full
 		}

@@ -208,7 +208,7 @@ func (r *Reconciler) survey(c *fleet.Cluster) detect.Survey {
 
 // urgent reports whether the cluster can't take writes without the operator.
 func (r *Reconciler) urgent(c *fleet.Cluster) bool {
-	return !r.paused && (r.shut || c.Phase != fleet.Open || r.survey(c).Urgent())
+	return !r.paused && (r.shut || c.Phase != fleet.Open || c.Will.Unsettled() || r.survey(c).Urgent())
 }
 
 func (r *Reconciler) thorough() bool {

@@ -17,7 +17,7 @@ const ResendAfter = 750 * time.Millisecond
 // worthRepeating reports whether a command does no harm if repeated, and a cluster may be waiting for it.
 func worthRepeating(s *plan.Step) bool {
 	// Whatever their class, these hold a lane that an override or a release may need.
-	always := s.Testify != nil || s.TestifyMirror != nil || s.NoteMirrors != nil
+	always := s.Testify != nil || s.TestifyMirror != nil || s.NoteMirrors != nil || s.Word != nil
 	return always || (s.Carry != nil || s.Renew) && s.Class == admission.Down
 }
 

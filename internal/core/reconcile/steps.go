@@ -169,6 +169,10 @@ func (r *Reconciler) keepFinding(j *job, found Reply) reply {
 		kept := r.of(s.Volume)
 		kept.testimony, kept.testifiedAt, kept.testifiedIn, kept.thorough = found.Testimony, r.now, c.Generation, s.Testify.Thorough
 		return testified(found.Testimony)
+	case s.Word != nil:
+		r.of(s.Volume).heir = found.Heir
+	case s.Standby != nil:
+		r.hearMirror(c, *found.Mirror, r.now)
 	case s.TestifyMirror != nil:
 		r.hearMirror(c, *found.Mirror, r.now)
 		return func(*plan.Observation) {}

@@ -30,7 +30,7 @@ type View interface {
 	Floors(fleet.ClusterUID) fleet.Floors
 	// Surround adds what an observation has of the operator and the fleet.
 	Surround(*plan.Observation)
-	// MirrorsDue is plan.MirrorsDue, and AwaitsBase and Archiving are as in plan.Observation.
+	// MirrorsDue is plan.MirrorsDue or, if the policy has wills, plan.WillDue. AwaitsBase and Archiving are as in plan.Observation.
 	MirrorsDue(*fleet.Cluster) bool
 	AwaitsBase(*fleet.Cluster) bool
 	Archiving(*fleet.Cluster) plan.Archiving

@@ -11,7 +11,7 @@ import (
 // Case assembles the input of a verdict.
 func (f Facts) Case() fleet.Case {
 	c := f.Cluster
-	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, History: soundFrom(&c), LeapPast: c.LeapPast, Disputed: c.Dispute != "", Floors: fleet.Floors{}}
+	all := fleet.Case{UID: c.UID, Opened: c.Opened, Closing: c.Generation, History: soundFrom(&c), LeapPast: c.LeapPast, Disputed: c.Dispute != "", Base: f.Base, Floors: fleet.Floors{}}
 	if c.Unopened() {
 		all.Earlier = &c.Origin
 	}

@@ -27,6 +27,8 @@ type Facts struct {
 	Mirrors map[fleet.MirrorID]*fleet.MirrorTestimony
 	// Resting is set if the volumes that have failed as the source can't be it again.
 	Resting bool
+	// Base is as in fleet.Case.
+	Base fleet.VolumeID
 }
 
 // Volume is what is known of one volume.

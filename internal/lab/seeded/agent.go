@@ -56,7 +56,7 @@ func (m *machine) look(d *disk) *message.VolumeState {
 		opened = d.opened()
 	}
 	return &message.VolumeState{
-		Opened: opened, Aside: d.asideIdentity(),
+		Tenure: s.wills.Tenure(), Opened: opened, Aside: d.asideIdentity(),
 		Mounted: m.mounts(d), Address: m.address(d), Identity: manifest.Identity, Starts: manifest.Starts, SealedThrough: manifest.SealedThrough,
 		Running: s.process != nil || s.watch != nil, Crashes: s.crashes, Fault: fault, Tuning: tuning,
 		Mirrors: manifest.Mirrors.Merge(m.notes[manifest.Identity]),
@@ -124,6 +124,10 @@ func (m *machine) then(d *disk, step string, reply func(*fleet.Refusal), do func
 }
 
 func (m *machine) testify(d *disk, req message.TestifyRequest, reply func(fleet.Testimony, *fleet.Refusal)) {
+	if refusal := m.slot(d).wills.Admits(req); refusal != nil {
+		reply(fleet.Testimony{}, refusal)
+		return
+	}
 	m.hearPromise(d, req.Promised)
 	m.freeze(d, req, func(t fleet.Testimony) { reply(t, nil) }, func() { m.sealAndRead(d, req, reply) })
 }

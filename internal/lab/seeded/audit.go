@@ -24,12 +24,13 @@ func (w *world) recorded(before, after fleet.Cluster) {
 	if before.BehindStore() && after.Hold == nil && after.Override != nil {
 		w.breach("a person's choice of a history stands", "the hold that it was given for has ended")
 	}
+	w.willRecorded(before, after)
 	w.mirrorsRecorded(before, after)
 	for _, m := range after.Mirrors {
 		t.discarded[m.ID] = t.discarded[m.ID] || m.State == fleet.Discarded
 		t.released[m.ID] = t.released[m.ID] || m.State == fleet.Released
 	}
-	if len(after.Lapsed) > len(before.Lapsed) {
+	if len(after.Lapsed) > len(before.Lapsed) && !before.Will.At(fleet.WillInEffect) {
 		w.lapsed(after)
 	}
 	if before.Blocked == nil && after.Blocked != nil {
@@ -38,8 +39,12 @@ func (w *world) recorded(before, after fleet.Cluster) {
 	if before.Phase != after.Phase {
 		w.reached(map[fleet.Phase]string{fleet.Closing: "closed", fleet.Opening: "certified", fleet.Open: "opened"}[after.Phase], nil, nil)
 	}
-	if after.Opened != before.Opened && after.Opened != t.opened() { // an old ledger may open one twice
+	// An old ledger may find again that an heir's generation opened. It records that one as closed, so no gate opens.
+	foundAgain := before.Will.At(fleet.WillContested) && slices.ContainsFunc(t.openings, func(o opening) bool { return o.generation == after.Opened })
+	if after.Opened != before.Opened && after.Opened != t.opened() && !foundAgain { // an old ledger may open one twice
+		w.truth.contested = before.Will.At(fleet.WillContested)
 		w.opened(after.Opened)
+		w.truth.contested = false
 	}
 }
 
@@ -50,7 +55,7 @@ func (w *world) opened(g fleet.Generation) {
 	switch {
 	case g < t.opened():
 		w.breach("one generation at a time", "generation %d opens after %d", g, t.opened())
-	case len(first.members.Voters()) < 2 && (old == nil || t.override != nil || !w.onSecondDisk(g, first)):
+	case len(first.members.Voters()) < 2 && (old == nil || t.override != nil || !t.contested && !w.onStandbys(g, first) && !w.onSecondDisk(g, first)):
 		w.breach("shut until two copies", "generation %d opened with %v", g, first.members)
 	case old == nil:
 	case t.override != nil:
@@ -92,7 +97,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 	t, was := &w.truth, p.Cluster
 	if was.Phase != fleet.Closing && d.Record.Phase == fleet.Closing && !was.Deleting {
 		w.count("closed while " + string(was.Phase))
-		if was.Phase == fleet.Open && p.steady != nil && p.steady == w.steadyLeader(o) && w.disturbed < p.began && !p.needsSickPlace() && !o.takesForDead(p.steady) {
+		if was.Phase == fleet.Open && !was.Will.Unsettled() && p.steady != nil && p.steady == w.steadyLeader(o) && w.disturbed < p.began && !p.needsSickPlace() && !o.takesForDead(p.steady) {
 			w.breach("a cluster with a quorum is not forced", "%v leads in plain sight", p.steady)
 		}
 	}
@@ -107,7 +112,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 	}) {
 		w.decidedUnawares(p)
 	}
-	if cert == nil || was.Opened == 0 && cert.Override == nil {
+	if cert == nil || was.Opened == 0 && cert.Override == nil || was.Will.At(fleet.WillInEffect) { // an heir's was checked as it was made
 		return
 	}
 	t.progressed = w.now
@@ -125,6 +130,12 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 		w.overridden(was, *d.Record, cert, w.originOf(p, cert.Origin))
 		return
 	}
+	w.certified(p, cert)
+}
+
+// certified checks a certificate that rests on no override.
+func (w *world) certified(p *pass, cert *fleet.Certificate) {
+	t, was := &w.truth, p.Cluster
 	verdict, floors := evidence.Judge(cert.Case), p.knownFloors()
 	sound := w.mirrorsCounted(p, cert.Case, verdict)
 	for _, witness := range cert.Case.Witnesses {
@@ -139,7 +150,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 			w.keptPromise(&held.contents, held.noted)
 			w.trusted(&held.contents, floors[witness.Member.FloorKey(cert.Case.Opened)])
 		}
-		sound, t.sealed[witness.Volume] = append(sound, witness.Member), was.Generation
+		sound, t.sealed[witness.Volume] = append(sound, witness.Member), max(was.Generation, t.sealed[witness.Volume])
 	}
 	if t.forgetful && (t.override != nil || was.Opened != t.opened()) {
 		return // it is checked when it opens

@@ -87,6 +87,9 @@ func (w *world) spared(of fleet.Identity, upTo fleet.Index) {
 // mirrorsRecorded checks a change to the ledger's list.
 func (w *world) mirrorsRecorded(before, after fleet.Cluster) {
 	for _, m := range after.Mirrors {
+		if before.Will.At(fleet.WillContested) && m.Of == before.Will.Heir {
+			continue // a standby has been in force since the heir opened, if it did
+		}
 		closed := before.Phase == fleet.Closing || m.Of.Generation() < before.Generation
 		// After a rebuild, one that has more than its volume takes that volume's place.
 		if was, of := before.Mirror(m.ID), after.Member(m.Of.Volume); before.SkipTo != 0 && was != nil && was.State == fleet.Attaching && m.State == fleet.InForce && of != nil && of.Short && w.outruns(m) {

@@ -39,7 +39,7 @@ func (k *worker) callMachine(effect reconcile.Effect) bool {
 		})
 	case reconcile.RelayTail:
 		answer := expect(k, e.Call, func() bool { return false })
-		k.o.relay(w.machine(e.Machine), e.To, e.Tail, func(err error) { answer(reconcile.None{}, err) })
+		w.relay(k.o.actor, w.machine(e.Machine), e.To, e.Tail, func(err error) { answer(reconcile.None{}, err) })
 	case reconcile.Command:
 		k.command(e)
 	case reconcile.Schedule:

@@ -23,24 +23,24 @@ type tail struct {
 }
 
 // relay copies a tail to its source's agent.
-func (o *operator) relay(m *machine, to fleet.Identity, stretches []fleet.Stretch, done func(error)) {
-	w, failed := o.w, func() { done(fleet.Refuse(fleet.Unchecked, "the tail could not be relayed")) }
+func (w *world) relay(by *actor, m *machine, to fleet.Identity, stretches []fleet.Stretch, done func(error)) {
+	failed := func() { done(fleet.Refuse(fleet.Unchecked, "the tail could not be relayed")) }
 	var read func(rest []fleet.Stretch, so *entry)
 	read = func(rest []fleet.Stretch, so *entry) {
 		if len(rest) == 0 {
-			w.send(o.host, m.agent, func() {
+			w.send(by.host, m.agent, func() {
 				if m.putTail(to, tail{stretches[0].After, so}) {
-					w.send(m.host, o.actor, func() { done(nil) })
+					w.send(m.host, by, func() { done(nil) })
 				} else {
-					w.send(m.host, o.actor, failed)
+					w.send(m.host, by, failed)
 				}
 			})
 			return
 		}
 		donor := w.machine(rest[0].Machine)
-		w.send(o.host, donor.agent, func() {
+		w.send(by.host, donor.agent, func() {
 			last := donor.readTail(rest[0])
-			w.send(donor.host, o.actor, func() {
+			w.send(donor.host, by, func() {
 				switch {
 				case last == nil:
 					failed()

@@ -87,6 +87,7 @@ func (o *operator) listen() {
 		w.log("%s takes %v for down", o.id, fallen.Paths())
 		w.count("place taken for down")
 		o.tellDown()
+		o.giveVerdict(o.judge.Down().Paths())
 	}
 }
 

@@ -22,7 +22,9 @@ type mirrorFiles struct {
 	last            *entry
 	ends            []*entry
 	sealed, damaged bool
-	undone          *undone
+	// standby is set if it was made with a header, before any save.
+	standby bool
+	undone  *undone
 }
 
 // kept is one life of a mirror. The ledger's answer dies with it.
@@ -42,7 +44,7 @@ func (m *machine) reopenKeeper() {
 	old := m.kept
 	m.kept = nil
 	for _, k := range old {
-		if k.last != nil {
+		if k.last != nil || k.standby {
 			m.kept = append(m.kept, &kept{mirrorFiles: k.mirrorFiles, past: k.past, ended: k.sealed})
 		}
 	}
@@ -99,7 +101,7 @@ func (m *machine) take(c *connection) {
 			})
 			return
 		}
-		if !standing.Admits(k.last != nil && !k.damaged && k.ref == ref) {
+		if !standing.Admits((k.last != nil || k.standby) && !k.damaged && k.ref == ref) {
 			c.answer(c.lose)
 			return
 		}
@@ -163,6 +165,10 @@ func (m *machine) testifyMirror(id fleet.MirrorID, seal bool) fleet.MirrorTestim
 	if k != nil && seal {
 		k.end()
 	}
+	if k != nil && k.last == nil && k.standby && !k.damaged {
+		k.sealed = k.ended
+		t.Unused, t.Sealed = true, k.sealed
+	}
 	if k == nil || k.last == nil {
 		return t
 	}
@@ -200,7 +206,7 @@ func (m *machine) deleteMirror(k *kept) {
 func (m *machine) review() {
 	for _, k := range m.kept {
 		m.judge(k.ref, func(standing mirror.Standing) {
-			if standing.Unwanted {
+			if standing.Unwanted || standing.Unnamed && k.standby && k.last == nil {
 				m.w.count("mirror deleted")
 				m.deleteMirror(k)
 			} else if standing.Live && !k.ended && !k.damaged {

@@ -83,6 +83,9 @@ func describe(c fleet.Cluster) string {
 	if c.Hold != nil {
 		parts = append(parts, "unproved")
 	}
+	if w := c.Will; w != nil {
+		parts = append(parts, fmt.Sprintf("will %s for %s %s, with %v", w.ID, w.Heir.Volume, w.Stage, w.Standbys))
+	}
 	if c.Blocked != nil {
 		parts = append(parts, "blocked")
 	}

@@ -176,7 +176,7 @@ func (w *world) holdsFloorFor(version int, next fleet.Cluster) bool {
 		}
 	}
 	released := func(m fleet.Mirror) bool { return m.State == fleet.Released && !slices.Contains(l.record.Mirrors, m) }
-	if next.Generation != l.record.Generation || next.Opened != l.record.Opened || slices.ContainsFunc(next.Mirrors, released) {
+	if next.Will.Unsettled() && !l.record.Will.Unsettled() || next.Generation != l.record.Generation || next.Opened != l.record.Opened || slices.ContainsFunc(next.Mirrors, released) {
 		l.decided = version + 1
 	}
 	return true

@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/heir"
 	"requorum/internal/core/message"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/node/agent"
@@ -66,6 +67,7 @@ type slot struct {
 	// opened is the member whose generation an operator has said to be open, and pushed the last to get a lease.
 	opened fleet.Identity
 	pushed pushed
+	wills  heir.Memory
 	// locked is set during a verb that takes more than one step.
 	locked bool
 }
@@ -153,6 +155,7 @@ func (m *machine) slot(d *disk) *slot {
 
 func (s *slot) supervise(p *process) {
 	s.process, s.identity, s.watch = p, p.bornAs, &message.Permit{Identity: p.bornAs, Starts: p.starts, Tuning: p.tuning}
+	s.renewTenure(p.w)
 }
 
 // ended restarts a member that crashed under the agent's watch.
@@ -165,6 +168,7 @@ func (m *machine) ended(p *process) {
 		m.catchUp(s)
 	}
 	s.process, s.entering = nil, 0
+	s.wills.Renew("")
 	s.endBoot(fleet.Refuse(fleet.Unchecked, "it ended before it had booted"))
 	watch := s.watch
 	if watch == nil {

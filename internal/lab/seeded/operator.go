@@ -171,6 +171,7 @@ func (o *operator) Surround(seen *plan.Observation) {
 	seen.Operator, seen.Machines, seen.Wardens = o.id, o.machines, o.wardens()
 	seen.Policy = plan.Policy{Lease: mix.lease, Clocks: mix.clocks, Cold: mix.cold, Mirror: mix.mirror, Rebalance: o.w.upkeep.rebalance}
 	seen.Policy.Version = fleet.NewestVersion
+	seen.Policy.Wills = o.w.wills.made
 	seen.Remainder = plan.RemainderOf(o.machines)
 	seen.Nonce = strconv.FormatUint(o.w.rand.Uint64(), 36)
 }
@@ -178,7 +179,7 @@ func (o *operator) Surround(seen *plan.Observation) {
 func (o *operator) MirrorsDue(c *fleet.Cluster) bool {
 	seen := plan.Observation{Cluster: *c}
 	o.Surround(&seen)
-	return plan.MirrorsDue(seen)
+	return plan.MirrorsDue(seen) || plan.WillDue(seen)
 }
 
 func (o *operator) Owns(*fleet.Cluster) bool                  { return o.owns() }

@@ -137,7 +137,7 @@ func (w *world) expectInPause(promise string, wrong func(fleet.Cluster) bool) {
 // leftAlone checks a decision about a paused cluster.
 func (w *world) leftAlone(p *pass) {
 	was, d := p.Cluster, p.decision
-	if was.Pause == nil {
+	if was.Pause == nil || was.Will.At(fleet.WillInEffect) && (d.Record == nil || d.Record.Phase == fleet.Open) {
 		return
 	}
 	const promise = "a paused cluster is left alone"

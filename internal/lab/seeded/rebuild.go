@@ -222,6 +222,9 @@ func (w *world) survey(from host) restate.Findings {
 	for _, d := range filter(w.volumes, func(d *disk) bool { return !d.deleted }) {
 		f := restate.Finding{Where: d.where()}
 		if m := d.on; m != nil && m.mounts(d) && w.answers(from, m.agent) && !m.slot(d).locked {
+			if m.slot(d).process != nil {
+				m.slot(d).renewTenure(w)
+			}
 			if t := m.read(d); t.Fault == nil || t.Fault.Reason != fleet.Unchecked {
 				f.Testimony, f.Copy, f.Mirrors, f.Aside = &t, d.copy, m.look(d).Mirrors, d.asideIdentity()
 			}
@@ -249,7 +252,7 @@ func (w *world) prove() {
 	if !w.truth.forgetful || l.down > 0 || l.forgotten {
 		return
 	}
-	if w.corroborate(); l.ended || l.record.Hold == nil {
+	if w.corroborate(); l.ended || !l.record.Hold.NeedsSurvey() {
 		return
 	}
 	found := w.survey(ledgerHost)

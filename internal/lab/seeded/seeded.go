@@ -83,6 +83,7 @@ type world struct {
 	calmHeldUntil time.Duration
 	serial        uint64
 	deadMachines  int
+	wills         willSettings
 	hearsay       hearsay
 	// repeatRewrite, if set, is given what delivers each rewrite again.
 	repeatRewrite func(again func())

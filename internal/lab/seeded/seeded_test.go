@@ -74,6 +74,13 @@ func scriptOf(blow string) func(*world) {
 			w.tryTakeovers()
 			return
 		}
+		if among := willBlowsOf(blow); among != nil {
+			if blow == anyWillDisaster {
+				w.courtDisaster(disasters)
+			}
+			w.courtWills(among)
+			return
+		}
 		if blow == anyChronic {
 			w.afflict()
 			return
@@ -163,7 +170,7 @@ func TestAimedBlows(t *testing.T) {
 }
 
 func TestSeeds(t *testing.T) {
-	require.True(t, *blow == "" || *blow == anyDisaster || *blow == anyChronic || *blow == wardensAlone || *blow == takeoversAlone || named(slices.Concat(blows, aimed, disasters, []fault{overrideErased}), *blow) != nil, "there is no blow %q", *blow)
+	require.True(t, *blow == "" || willBlowsOf(*blow) != nil || *blow == anyDisaster || *blow == anyChronic || *blow == wardensAlone || *blow == takeoversAlone || named(slices.Concat(blows, aimed, disasters, []fault{overrideErased}), *blow) != nil, "there is no blow %q", *blow)
 	if *seed != 0 {
 		require.Nil(t, runWith(*blow, *seed, os.Stdout).Breach)
 		return
@@ -173,7 +180,7 @@ func TestSeeds(t *testing.T) {
 
 	// Runs in which little happened would prove little.
 	if *blow != "" {
-		require.True(t, *blow == anyDisaster || *blow == anyChronic || *blow == wardensAlone || *blow == takeoversAlone || sum.counts["fault "+*blow] > 0)
+		require.True(t, *blow == anyDisaster || willBlowsOf(*blow) != nil || *blow == anyChronic || *blow == wardensAlone || *blow == takeoversAlone || sum.counts["fault "+*blow] > 0)
 		return
 	}
 	for _, f := range slices.Concat(faults, blows) {

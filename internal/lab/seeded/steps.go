@@ -66,6 +66,10 @@ func (k *worker) serve(m *machine, e reconcile.Command, reply replier[reconcile.
 			t.Ending = new(plan.EndingOf(uid, step.EndingOf, w.ledger.certificates))
 		}
 		reply(reconcile.Reply{Mirror: &t}, nil)
+	case step.Standby != nil:
+		m.makeStandby(*step.Standby, func(t fleet.MirrorTestimony, refusal *fleet.Refusal) { reply(reconcile.Reply{Mirror: &t}, refusal) })
+	case step.Word != nil:
+		m.hearWord(*step.Word, func(said message.HeirReply) { reply(reconcile.Reply{Heir: &said}, nil) })
 	case step.DeleteMirror != "":
 		m.deleteMirror(m.keeps(step.DeleteMirror))
 		done(nil)

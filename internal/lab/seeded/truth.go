@@ -48,6 +48,11 @@ type truth struct {
 	// lastAsked is when the latest call that each generation answered was sent.
 	lastAsked map[fleet.Generation]time.Duration
 	mirrored  map[fleet.MirrorID]mirrored
+	// will is the last whose heir opened.
+	will *fleet.Will
+	// contested is set while a closed generation is put on record as one that may have opened.
+	contested   bool
+	contestedAt time.Duration
 	// carried has the member that kept its ID into each generation.
 	carried map[fleet.Generation]fleet.MemberID
 }

@@ -190,6 +190,7 @@ func (f Findings) newestRecord(left fleet.RecordCopy, uid fleet.ClusterUID) flee
 		}
 	}
 	c := newest.Record.Clone()
+	c.ForgetWill()
 	c.Pause = nil        // no copy is made when a pause ends
 	if c.BehindStore() { // which says nothing against the record
 		c.Hold = nil

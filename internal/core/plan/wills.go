@@ -1,0 +1,162 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"requorum/internal/core/admission"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
+)
+
+// This file drafts, makes and drops a will while its cluster is healthy (rule 23). probate.go follows one that has taken effect.
+
+func (p *planner) wantsWills() bool { return p.Policy.Wills && p.Policy.Version >= fleet.Version02 }
+
+// WillDue reports whether an open cluster's will is not the one that it should have, going by its record and the
+// machines alone. The observation needs only those, and the policy.
+func WillDue(o Observation) bool {
+	p, w := &planner{Observation: o, next: o.Cluster}, o.Cluster.Will
+	if w == nil {
+		return p.wantsWills() && p.draft(func(fleet.Member) (fleet.Tenure, fleet.Starts) { return "any", 0 }) != nil
+	}
+	return !w.At(fleet.WillMade) || p.willIsUnfit()
+}
+
+// tendWill comes last in a pass, since the will must describe the record as that pass leaves it.
+func (p *planner) tendWill() {
+	w, healthy := p.next.Will, p.out.Verdict == None
+	switch {
+	case w == nil && healthy && p.wantsWills():
+		p.next.Will = p.draft(p.tenureOf)
+	case !w.At(fleet.WillDrafted, fleet.WillMade):
+		return
+	case p.willIsUnfit() || healthy && p.tenureHasEnded():
+		p.next.Will = nil
+	}
+	if p.next.Will != nil && healthy {
+		p.tendStandbys()
+	}
+}
+
+// willIsUnfit reports whether the will could not take effect, or would rest on a keeper that is not to be relied on.
+func (p *planner) willIsUnfit() bool {
+	return !p.wantsWills() || !p.next.WillStands() || slices.ContainsFunc(p.next.Will.Standbys, func(s fleet.WillMirror) bool {
+		keeper := p.Machines[s.Site.Machine]
+		return keeper.ID == "" || keeper.Silent || keeper.shunned()
+	})
+}
+
+// tenureHasEnded reports whether an agent would refuse the will's word, or its heir's seal.
+func (p *planner) tenureHasEnded() bool {
+	return slices.ContainsFunc(p.next.Will.Voters, func(voter fleet.WillVoter) bool {
+		agent := p.Volumes[voter.Volume].Agent
+		return voter.Tenure != "" && agent != nil && agent.Tenure != voter.Tenure
+	})
+}
+
+func (p *planner) tenureOf(m fleet.Member) (fleet.Tenure, fleet.Starts) {
+	if s := p.Volumes[m.Volume]; p.holds(m) && s.Where.Machine == m.Machine {
+		return s.Agent.Tenure, s.Agent.Starts
+	}
+	return "", 0
+}
+
+// tendStandbys has the keepers make the standbys, and makes the will once both have. Later it only checks that they still have them.
+func (p *planner) tendStandbys() {
+	w, ready := p.next.Will, 0
+	for _, s := range w.Standbys {
+		t, said := p.Mirrors[s.ID]
+		overdue := p.wait(watch{Condition{timer: unmirrored, Mirror: s.ID}, answerOf(!said && w.At(fleet.WillDrafted)), attachGrace})
+		switch {
+		case overdue, said && !t.Unused:
+			p.next.Will = nil
+			return
+		case said:
+			ready++
+		default:
+			p.do("", admission.Background, Step{Machine: s.Site.Machine, Standby: &message.StandbyRequest{ID: s.ID, Of: w.Heir}})
+		}
+	}
+	if w.At(fleet.WillDrafted) && ready == len(w.Standbys) {
+		p.next.StageWill(fleet.WillMade)
+	}
+}
+
+// draft returns a will against the loss of the widest place that holds a majority of the voters, or nil if there is no
+// such place, or no will would cover its loss. tenureOf gives none for a member that could not be an heir.
+func (p *planner) draft(tenureOf func(fleet.Member) (fleet.Tenure, fleet.Starts)) *fleet.Will {
+	c := &p.next
+	place, exposed := p.majoritysPlace()
+	if !exposed || !c.Settled() || !c.MayHaveWill() {
+		return nil
+	}
+	w := &fleet.Will{ID: fleet.WillID(p.Nonce), Stage: fleet.WillDrafted}
+	var survivors []fleet.Member
+	for _, m := range c.Members {
+		voter := fleet.WillVoter{Volume: m.Volume, Member: m.ID, Site: p.Machines[m.Machine].Site()}
+		if !voter.Site.Within(place) {
+			voter.Tenure, voter.Starts = tenureOf(m)
+		}
+		w.Voters = append(w.Voters, voter)
+		if voter.Tenure != "" {
+			survivors = append(survivors, m)
+		}
+	}
+	if len(survivors) == 0 {
+		return nil
+	}
+	for _, m := range c.InForce(c.Generation) {
+		w.Mirrors = append(w.Mirrors, fleet.WillMirror{ID: m.ID, Of: m.Of.Volume, Site: p.Machines[m.Keeper].Site()})
+	}
+	heir := c.Identity(slices.MinFunc(survivors, p.byCalls))
+	w.Heir = heir.In(c.NextGeneration(), heir.LineageOf())
+	taken := []fleet.Site{w.Voter(heir.Volume).Site}
+	for _, suffix := range []fleet.MirrorID{"a", "b"} {
+		site, found := p.pickStandby(place, taken)
+		if !found {
+			return nil
+		}
+		taken, w.Standbys = append(taken, site), append(w.Standbys, fleet.WillMirror{ID: fleet.MirrorID(p.Nonce) + suffix, Of: heir.Volume, Site: site})
+	}
+	if !w.Covers(func(s fleet.Site) bool { return s.Within(place) }) {
+		return nil
+	}
+	return w
+}
+
+// majoritysPlace returns the widest place that holds a majority of the members, and not all of them.
+func (p *planner) majoritysPlace() (_ fleet.Place, found bool) {
+	for _, m := range p.next.Members {
+		for _, place := range p.Machines[m.Machine].Site().Places() {
+			inside := len(p.members(func(other fleet.Member) bool { return p.Machines[other.Machine].Site().Within(place) }))
+			if inside >= fleet.Majority(len(p.next.Members)) && inside < len(p.next.Members) {
+				return place, true
+			}
+		}
+	}
+	return fleet.Place{}, false
+}
+
+// pickStandby finds a keeper outside a place, as far as can be from the heir and any other standby.
+func (p *planner) pickStandby(outside fleet.Place, taken []fleet.Site) (best fleet.Site, found bool) {
+	var least []int
+	for id, machine := range p.Machines {
+		site := machine.Site()
+		if !machine.mayKeep() || site.Within(outside) || slices.Contains(taken, site) {
+			continue
+		}
+		cost := []int{0, 0, hash(p.Nonce + string(id))}
+		for _, other := range taken {
+			for level, place := range other.Places() {
+				if site.Within(place) {
+					cost[1-level]++ // a shared rack weighs more than a shared zone, and no machine is shared
+				}
+			}
+		}
+		if !found || cmp.Or(slices.Compare(cost, least), cmp.Compare(id, best.Machine)) < 0 {
+			best, least, found = site, cost, true
+		}
+	}
+	return best, found
+}

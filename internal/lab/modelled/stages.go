@@ -2,6 +2,7 @@ package modelled
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -10,7 +11,7 @@ import (
 )
 
 // timelinesRead bounds the clusters whose timelines are read, and timelinesWait the time for all of them.
-const timelinesRead, timelinesWait = 600, time.Minute
+const timelinesRead, timelinesWait = 600, 20 * time.Second
 
 // phases waits until the operators have kept the recoveries' timelines, and sums up an even sample of them. It leaves
 // out any that is not kept in time, as when an operator has taken a recovery over.
@@ -21,11 +22,14 @@ func (s *site) phases(ctx context.Context, m *model, patience time.Duration) ([]
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	var clusters []report.Cluster
+	var unread []*cluster
 	for i := 0; i < len(m.doomed); i += 1 + (len(m.doomed)-1)/timelinesRead {
-		c := m.doomed[i]
-		await(ctx, patience, func() bool {
-			h, _ := api.GetTimelines.Call(ctx, client, s.peers[operatorIn(1+i%2)], fleet.ClusterName(c.uid)) // it is asked again
+		unread = append(unread, m.doomed[i])
+	}
+	var clusters []report.Cluster
+	await(ctx, patience, func() bool {
+		unread = slices.DeleteFunc(unread, func(c *cluster) bool {
+			h, _ := api.GetTimelines.Call(ctx, client, s.peers[operatorIn(1)], fleet.ClusterName(c.uid)) // it is asked again
 			for _, certificate := range h.Certificates {
 				if t, kept := h.TimelineOf(certificate.Generation); kept {
 					clusters = append(clusters, m.result(c, report.RecoveryOf(certificate, t, *m.fault.Load())))
@@ -34,7 +38,8 @@ func (s *site) phases(ctx context.Context, m *model, patience time.Duration) ([]
 			}
 			return false
 		})
-	}
+		return len(unread) == 0
+	})
 	return report.PhasesOf(clusters), nil
 }
 

@@ -20,7 +20,8 @@ const (
 	// publishRest is how many times as long as that took the next one waits, in a large fleet; newsRest if it has news.
 	publishRest, newsRest = 100, 4
 	// maxProbes bounds the direct requests under way, each of which needs a socket and a handshake. A hot
-	// recovery waits for none of them, so while one waits for its turn the bound is fewestProbes.
+	// recovery waits for none of them, so while one waits for its turn the bound is fewestProbes. So it is while
+	// live machines are heard seconds late, when hundreds of handshakes would only time out, and pass for silence.
 	maxProbes, fewestProbes = 384, 16
 	// crowd is how many machines must miss their reports together for repairs to wait, before any cluster is seen to be down.
 	crowd = 8
@@ -67,7 +68,7 @@ func (h *hints) run(ctx context.Context) {
 // sweep starts the probes that the judge asks for, and returns the volumes of the machines whose state has changed.
 func (h *hints) sweep(ctx context.Context) (moved []fleet.VolumeID, news bool) {
 	p, probes := h.picture.Load(), maxProbes
-	if h.o.crew.turns.backlog() {
+	if h.o.crew.turns.backlog() || h.judge.Allowance(time.Now()) > detect.Grace {
 		probes = fewestProbes
 	}
 	swept := h.judge.Sweep(time.Now(), p.listed, probes-int(h.probes.Load()))

@@ -88,6 +88,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Ten times the fleet](decisions/tenfold.md). 40,000 modelled clusters.
 - [A storm of six thousand](decisions/a-storm-of-six-thousand.md). 6,000 hot recoveries.
 - [The operators of a large fleet](decisions/operators-of-a-large-fleet.md). The queues after a verdict, the cost of beats, and an idle operator.
+- [A quieter burst after a verdict](decisions/a-quieter-burst.md). A signed word for each rack, fewer reports and entries, and why `tenfold` did not start.
 - [Running the full fleet](decisions/full-fleet.md). The first 17,000 real members.
 - [Hot recovery on separate machines](decisions/hot-recovery-at-scale.md). The first hot recoveries on separate machines.
 - [What broke at 2 and 8 GB](decisions/real-sizes.md). The first databases of 2 and 8 GB.
@@ -220,6 +221,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Limits that bound only the contenders](decisions/a-truer-world.md). Limits that the simulation lacked.
 - [Keeping the simulation's own cost out of the number](decisions/simulation-overhead.md). Keeping the simulation out of the figure.
 - [Giving the contenders their best case](decisions/fair-contenders.md). What the alternatives are given.
+- [The product shows where its time goes](decisions/timelines.md). Timelines, and the drill's table for the storm.
 - [Earlier runs](decisions/earlier-runs.md). Figures of older commits.
 - [Tests that were eased before the release](decisions/eased-tests.md). Tests that had been weakened, and their repair.
 - [What intermittent failures were hiding](decisions/intermittent-failures.md). What flaky tests were hiding.

@@ -40,6 +40,22 @@ For the spread cluster the last two rows are the same choice, so 0.75 and 0.96 s
 **The price** is the mirrored cluster's lone put through a gateway with no zone. Its clients sit on the member that survives, and the leader is usually in the other zone.
 That price went once [a follower could count itself](a-follower-counts-itself.md).
 
+## Crowds
+
+With every client at the leader, one member made all the handshakes and read all the ranges while two were idle. So past 32 connections the leader is no longer preferred. A member that says when it is busy would have been more exact, but connections last, so by then it would have them all, and moving them ends their calls. The count is known before any is placed.
+
+One cluster had a core for each member, and its gateway had no zone. The first three rows are three runs each, side by side on a quiet host, and the last two are one run.
+
+| | all at the leader | spread | stock etcd, two runs |
+| --- | --- | --- | --- |
+| Ranges of 2,000 keys a second, from 120 connections | 151 to 170 | 320 to 377 | 381, 415 |
+| Puts a second, from 120 connections | 3,900 to 4,500 | 6,600 to 6,900 | 4,100, 5,000 |
+| Thousands of events a second, of about 400 that were due | 360 to 460 | 300 to 440 | 380, 400 |
+| The machine with the most of 3,000 clients dies: no write for | 5.0 s | 1.4 s | |
+| All of them hear events again after | 6.9 s | 3.3 s | |
+
+The events show no gain, and were near all that was offered. A few busy connections still share one member, and so do all the clients of a gateway that has only one member in its own zone.
+
 ## Moving leaders toward their clients
 
 Neither way was built. Each would take that put from 1.22 to about 0.8, as at the leader above.

@@ -15,6 +15,10 @@ import (
 // they may be why, so it must then have been well for returnAfterSlow.
 const returnAfter, returnAfterSlow = 5 * time.Second, 5 * time.Minute
 
+// Past crowd connections, a cluster's new clients are spread over all its members that are equally well placed.
+// One member would otherwise make all of their handshakes and send all of their events, while the others were idle.
+const crowd = 32
+
 // rank is how well a member is placed for this gateway's clients. The lowest is the best.
 type rank int
 
@@ -56,8 +60,8 @@ func rankOf(zone, own fleet.Zone, all []fleet.Zone) rank {
 }
 
 // best returns the best placed of the members that are ready, or failing that of those that are slow or just back.
-// Among equals that is the leader, where a write takes a round trip less. It reports whether some member
-// has yet to say anything. It needs mu.
+// Among equals that is the leader, where a write takes a round trip less, unless the cluster has a crowd. It reports
+// whether some member has yet to say anything. It needs mu.
 func (p *pool) best() (best []fleet.Address, unheard bool) {
 	var bar []int
 	for address, b := range p.backends {
@@ -65,7 +69,7 @@ func (p *pool) best() (best []fleet.Address, unheard bool) {
 		if b.missed || !b.ready(p.now) && !b.slow(p.now) {
 			continue
 		}
-		cost := []int{costOf(!b.trusted(p.now)), int(b.rank), costOf(!b.leads)}
+		cost := []int{costOf(!b.trusted(p.now)), int(b.rank), costOf(!b.leads && p.clients <= crowd)}
 		if bar == nil || slices.Compare(cost, bar) < 0 {
 			best, bar = nil, cost
 		}

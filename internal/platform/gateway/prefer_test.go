@@ -172,3 +172,14 @@ func TestAGatewayOutsideAZoneThatOnlyStallsKeepsItsConnections(t *testing.T) {
 		known.Bug{Name: "a-stall-cuts-other-zones-connections", Symptom: context.Canceled.Error()}.Always(t, connections.Err())
 	})
 }
+
+func TestACrowdIsSpreadOverTheMembersThatAreEquallyWellPlaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		z := newZoned(t, "", "a", "a", "a", "b", "c")
+		z.members[3].leads = true
+		z.count(crowd)
+		require.Equal(t, []string{"3"}, z.picks())
+		z.count(1)
+		require.Equal(t, []string{"3", "4"}, z.picks())
+	})
+}

@@ -131,6 +131,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [What a tenant sees of restarts that it never asked for](decisions/tenants-and-restarts.md). Planned restarts that fail no call.
 - [A grant of a permission is one entry](decisions/a-grant-is-one-entry.md). Replacing a role's permission.
 - [Busy is not dead](decisions/busy-is-not-dead.md). How an agent tells them apart, and why repeated recoveries back off.
+- [A crowd in the storm](decisions/a-crowd-in-the-storm.md). What thousands of connected clients cost a recovery, and what is not known of why.
 - [Admitting work at a member's own pace](decisions/admitting-work.md). Queues for calls and handshakes, and when a call is refused.
 - [Defragmenting without a person](decisions/defragmenting.md). Giving space back.
 

@@ -52,3 +52,14 @@ Releases before 0.2 don't name themselves, so one probe remains, in `control/upg
 While the version is behind, each operator asks every part once in 5 s. Afterwards nobody asks. That was not measured on a large fleet.
 
 `FROM=35b5c1e1 scripts/hosts-drill` runs under load through all of this: a zone's death at 0.1, half an upgrade with a frozen zone, the rest of it, the way back, a zone's death under 0.1 on what 0.2 had written, a second upgrade, the raise, and another zone's death. It checks every request.
+
+It first passed with 6 clusters on 12 machines, on four cores of a busy host. Of 32,395 acknowledged writes none was lost, and no request failed outside the four faults. The longest wait in a step of the upgrade or of the way back was 0.5 s. `test/acceptance/upgrade_test.go` runs the real programs of 0.1 and of the release before it through the refusals, and goes back after a restore, a deletion and a rebuild.
+
+On Kubernetes, a fleet of 0.1 was upgraded and rolled back under load, once. That run was stopped during its second upgrade, so the chart's value has not yet been seen to raise a real fleet's version.
+
+## What went wrong
+
+- The first test of the trap above passed without the fix, because the cache was never behind. It now holds the cache up.
+- The chart's schema listed both `"0.1"` and `0.1` in one enumeration. Helm takes those for equal, and refused the whole chart. No unit test runs helm, so only the Kubernetes drill showed it.
+- The simulated store has a gateway's role, and was at first named as a gateway that had to be upgraded. Only calls for routes count now.
+- One sample keeps a deletion half done by a pause, and its test relied on that pause. The test failed an hour later, when the pause ran out.

@@ -192,13 +192,19 @@ func TestWhatAReleaseLeftHalfDoneIsFinished(t *testing.T) {
 func TestADeletionThatRelease01BeganStillStoresTheLastWrites(t *testing.T) {
 	t.Parallel()
 	f := unpack(t, "0.1-deleting", contents{"back": {"/before": "first", "/late": "second"}})
+	const uid = "pdnnqhrmvleeorqjzgokrekawf"
+	text, err := os.ReadFile(filepath.Join(f.dir, "backups", "leaving", uid+".spec"))
+	require.NoError(t, err)
+	stored, err := fleet.ParseRecordCopy(text)
+	require.NoError(t, err)
+	require.True(t, stored.Record.OwesLastWrites())
+
 	f.start()
-	var record fleet.Cluster
-	f.eventually(func(t *assert.CollectT) { record = read[access.Explanation](t, f, "explain", "leaving").Record })
-	require.True(t, record.OwesLastWrites())
-	f.run("resume", "leaving")
-	f.eventually(func(t *assert.CollectT) { require.Empty(t, read[[]message.Summary](t, f, "list")) })
-	f.run("restore", "leaving", "--uid", string(record.UID), "--latest", "--as", "back")
+	f.eventually(func(t *assert.CollectT) {
+		_, _ = f.try("resume", "leaving") // unless the clock is behind the sample's, its pause has run out
+		require.Empty(t, read[[]message.Summary](t, f, "list"))
+	})
+	f.run("restore", "leaving", "--uid", uid, "--latest", "--as", "back")
 	f.await("back", 1)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/lab/bubble"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/api"
 )
 
@@ -22,6 +23,7 @@ func (s *site) admitsAll() {
 }
 
 func TestAHolderThatGoesBackLetsNoOldLedgerRun(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testAHolderThatGoesBackLetsNoOldLedgerRun)
 }
 

@@ -59,6 +59,7 @@ func TestASmallSiteGoesOnAfterItsZonesLosePowerInTurn(t *testing.T) {
 }
 
 func TestTheLastZonesOnlyMachineRestarts(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testTheLastZonesOnlyMachineRestarts)
 }
 

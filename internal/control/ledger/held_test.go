@@ -12,6 +12,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
 	"requorum/internal/lab/bubble"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/backup"
 )
 
@@ -121,6 +122,7 @@ func (b *heldBed) loseWhatTheStoreHeard() {
 }
 
 func TestAnOldCopyIsNoticedThoughNoMachineInReachHeardOfWhatItLacks(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testAnOldCopyIsNoticedThoughNoMachineInReachHeardOfWhatItLacks)
 }
 
@@ -139,6 +141,7 @@ func testAnOldCopyIsNoticedThoughNoMachineInReachHeardOfWhatItLacks(t *testing.T
 }
 
 func TestAStoreThatIsSlowStillStopsAnOldCopy(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testAStoreThatIsSlowStillStopsAnOldCopy)
 }
 
@@ -155,6 +158,7 @@ func testAStoreThatIsSlowStillStopsAnOldCopy(t *testing.T) {
 
 // Most zones vouch for the copy, and the two places that know better are away.
 func TestAnOldCopyWaitsForAStoreThatIsLate(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testAnOldCopyWaitsForAStoreThatIsLate)
 }
 

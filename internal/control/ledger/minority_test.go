@@ -11,9 +11,11 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/bubble"
+	"requorum/internal/lab/slow"
 )
 
 func TestACopyFromJustAfterATakeoverStopsOnlyItself(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, first := range map[string]func(*site){
 		"the others refute it": func(s *site) {

@@ -12,6 +12,7 @@ import (
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/bubble"
+	"requorum/internal/lab/slow"
 )
 
 func pauseFleet(s *fleet.Settings) (bool, error) {
@@ -56,6 +57,7 @@ func testATicketFromBeforeARebuildChangesNothing(t *testing.T) {
 }
 
 func TestARepeatedOrderIsNotAcknowledgedUntilTwoPlacesHoldTheFirst(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testARepeatedOrderIsNotAcknowledgedUntilTwoPlacesHoldTheFirst)
 }
 

@@ -12,11 +12,13 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/bubble"
 	"requorum/internal/lab/known"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/api"
 )
 
 // Both rebuilds begin from the same old disks, and no volume shows what was decided in between.
 func TestASecondRebuildUsesNoGenerationOfTheFirst(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testASecondRebuildUsesNoGenerationOfTheFirst)
 }
 
@@ -26,6 +28,7 @@ func testASecondRebuildUsesNoGenerationOfTheFirst(t *testing.T) {
 
 // No machine that heard of the first rebuild is left, and the store took no floor from it.
 func TestASecondRebuildThatHearsNoFloorUsesNoGenerationOfTheFirst(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testASecondRebuildThatHearsNoFloorUsesNoGenerationOfTheFirst)
 }
 
@@ -35,6 +38,7 @@ func testASecondRebuildThatHearsNoFloorUsesNoGenerationOfTheFirst(t *testing.T) 
 
 // The second rebuild then reads exactly what the first did.
 func TestASecondRebuildOnAnEmptiedStoreUsesNoGenerationOfTheFirst(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testASecondRebuildOnAnEmptiedStoreUsesNoGenerationOfTheFirst)
 }
 

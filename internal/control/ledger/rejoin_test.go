@@ -159,6 +159,7 @@ func TestAReplicaWithABadDiskRejoinsUnderANewID(t *testing.T) {
 }
 
 func TestAnEmptyReplicaCatchesUpFromASnapshot(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testAnEmptyReplicaCatchesUpFromASnapshot)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/bubble"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcdhooks"
 )
 
@@ -59,6 +60,7 @@ func testWritesThatATakeoverLeftBehindAreUndone(t *testing.T) {
 }
 
 func TestARescueOfDisksThatATakeoverLeftBehindLosesNothingIfTheSurvivorRestarts(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testARescueOfDisksThatATakeoverLeftBehindLosesNothingIfTheSurvivorRestarts)
 }
 

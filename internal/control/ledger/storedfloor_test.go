@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/lab/bubble"
+	"requorum/internal/lab/slow"
 )
 
 // formerFloor gives the replicas a store, and returns where a former operator's floor would be in it.
@@ -21,6 +22,7 @@ func (b *heldBed) formerFloor(t *testing.T) string {
 
 // It fails from before the lost write, so the others must be raised as well as read.
 func TestAFloorThatCannotBeReadHidesNoOther(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testAFloorThatCannotBeReadHidesNoOther)
 }
 

@@ -20,6 +20,7 @@ import (
 	"requorum/internal/core/place"
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/bubble"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/holder"
 	"requorum/internal/wire/api"
@@ -317,6 +318,7 @@ func testBeatsPushNoEntriesOutOfTheStore(t *testing.T) {
 }
 
 func TestTwoZonesOfThreeDieOneAfterTheOther(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testTwoZonesOfThreeDieOneAfterTheOther)
 }
 
@@ -454,6 +456,7 @@ func testALedgerIsRebuiltBesideAnOperatorThatRunsOnAndCannotTakeOver(t *testing.
 }
 
 func TestALedgerIsRebuiltAfterATakeover(t *testing.T) {
+	slow.Test(t)
 	bubble.Parallel(t, testALedgerIsRebuiltAfterATakeover)
 }
 

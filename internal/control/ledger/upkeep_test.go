@@ -142,6 +142,7 @@ func testALedgerThatReplacedValuesHaveFilledMakesRoom(t *testing.T) {
 
 // This runs in real time. The file grows only at a timed commit, and in a bubble any number of writes come before one.
 func TestALedgerThatIsTrulyFullSaysSoAndIsStillRead(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	b := smallLedger(t)
 	b.put(0, "a")

@@ -10,6 +10,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
@@ -20,6 +21,7 @@ func (c *tenant) flush() {
 }
 
 func TestAnOldVolumeFillsTheGapBeforeTheLeadersLog(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	c, store := archiving(t, w)
 	cluster, old := backup.Cluster{Name: "shop", UID: c.id.UID}, fleet.VolumeID("shop.9")

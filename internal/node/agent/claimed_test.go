@@ -16,6 +16,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/known"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/walfile"
@@ -86,10 +87,12 @@ func backUpWithANewLog(t *testing.T, claimants ...string) (err error) {
 }
 
 func TestANewMemberGoesOnFromWhatItsOwnInstallationStored(t *testing.T) {
+	slow.Test(t)
 	require.NoError(t, backUpWithANewLog(t, "copy", ""))
 }
 
 func TestANewMemberOfASoundCopyGoesOnFromWhatItsOriginalStored(t *testing.T) {
+	slow.Test(t)
 	known.Bug{Name: "a-sound-copy-with-new-members-is-blocked", Symptom: "the backup store has entry"}.Always(t, backUpWithANewLog(t, "copy"))
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/agent"
 	"requorum/internal/node/volume"
 	"requorum/internal/node/walfile"
@@ -52,6 +53,7 @@ func TestAVolumeWithNoManifestShowsWhoseLogItHolds(t *testing.T) {
 }
 
 func TestALogIsItsClustersAfterAnyRebuilds(t *testing.T) {
+	slow.Test(t)
 	own, other := message.VolumeRef{UID: "own", Volume: "shop.1"}, message.VolumeRef{UID: "other", Volume: "shop.1"}
 	for _, rebuilds := range []fleet.Rebuilds{0, 1, 3} {
 		issued := fleet.Generation(rebuilds.Above() + fleet.RebuildLeap)

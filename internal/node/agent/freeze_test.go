@@ -124,6 +124,7 @@ func TestAnAgentMayDieAtEachStepOfAFreezeAndACarry(t *testing.T) {
 }
 
 func TestAMemberThatCannotFreezeIsKilledAndOneThatDiesFrozenStaysDead(t *testing.T) {
+	slow.Test(t)
 	m := newWorld(t).newMachine()
 	paused, dying := m.create("paused"), m.create("dying")
 	paused.signal(syscall.SIGSTOP)

@@ -12,6 +12,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/known"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/api"
 )
 
@@ -32,6 +33,7 @@ func (c *tenant) moveTo(m *machine) {
 }
 
 func TestAVolumeThatUndoesItsLastWriteNeitherRunsNorTestifies(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	c := w.newMachine().create("shop")
 	c.undoLastWrite()

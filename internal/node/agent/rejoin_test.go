@@ -49,6 +49,7 @@ func TestAMemberRejoinsInItsOwnProcessEvenIfItsAgentDies(t *testing.T) {
 }
 
 func TestAMemberThatCannotRejoinAsItRunsIsRewritten(t *testing.T) {
+	slow.Test(t)
 	m := newWorld(t).newMachine()
 	paused, cold := m.create("paused"), m.create("cold")
 	requests := map[*tenant]message.RewriteRequest{paused: paused.nextJoin(paused.freeze(), 1), cold: cold.nextJoin(cold.freeze(), 2)}

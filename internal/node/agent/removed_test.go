@@ -7,12 +7,14 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
 func TestAMemberThatHasLearntOfItsRemovalIsNotStartedAgain(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	leader, learner := w.newMachine().create("shop"), w.newMachine().attachAs(identity("shop", 2, 1))
 	must(learner.machine, api.Rewrite, message.RewriteRequest{Kind: fleet.AsEmpty, To: learner.id})

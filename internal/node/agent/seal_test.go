@@ -156,6 +156,7 @@ func TestASealedVolumeIsReadAfreshEachTime(t *testing.T) {
 }
 
 func TestAVolumeThatAnotherProcessHoldsIsNotSealed(t *testing.T) {
+	slow.Test(t)
 	w := newWorld(t)
 	c, next := w.newMachine().create("shop"), w.newMachine()
 	c.killAgent()

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/lease/leasehttp"
 	"golang.org/x/sys/unix"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/member/leases"
 )
 
@@ -30,6 +31,7 @@ func (c *cluster) renewOnce(leases pb.LeaseClient, id clientv3.LeaseID) (*pb.Lea
 
 // The follower passes the call on and is stopped, so that the leader takes it seconds before the reply can leave.
 func TestALateReplyNamesNoMoreTimeThanTheLeaderHonours(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	type answer interface {
 		GetID() int64

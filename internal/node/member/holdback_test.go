@@ -21,6 +21,7 @@ import (
 )
 
 func TestABulkLoadsLogIsHeldForTheArchive(t *testing.T) {
+	slow.Test(t)
 	c := newCluster(t)
 	p := c.form(1)[0]
 	serve(time.Hour, p)

@@ -393,6 +393,7 @@ func TestAMirrorFollowsASnapshot(t *testing.T) {
 }
 
 func TestOnlyALostMajorityRaisesTheAlarm(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	members := c.form(5)

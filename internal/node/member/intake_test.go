@@ -86,6 +86,7 @@ func awaitMeter(t *testing.T, meter func() float64, want func(float64) bool) {
 }
 
 func TestABurstOfLargePutsWaitsUnreadAndNoneIsRefused(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	puts := 300
 	if testing.Short() {
@@ -208,6 +209,7 @@ func TestARefusedWriteIsNeverMadeAndAnAnsweredOneIs(t *testing.T) {
 }
 
 func TestLocksWatchesAndSilentConnectionsThatWaitHoldNoPlace(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const each = 300
 	p := holding(t, 0)

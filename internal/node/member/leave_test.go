@@ -15,11 +15,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/pki"
 )
 
 // Patroni renews so. It tries again if its connection is lost, but stops its primary if the answer is an error.
 func TestAStopAnswersNoSingleRenewalWithAnError(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	p := c.form(1)[0]

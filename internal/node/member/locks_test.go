@@ -16,11 +16,13 @@ import (
 	"google.golang.org/grpc"
 
 	"requorum/internal/core/gate"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/pace"
 )
 
 func TestACancelledCallTakesOnlyItsOwnPlaceInTheQueue(t *testing.T) {
+	slow.Test(t)
 	for name, take := range map[string]func(context.Context, *grpc.ClientConn, clientv3.LeaseID) error{
 		"lock": func(ctx context.Context, conn *grpc.ClientConn, lease clientv3.LeaseID) error {
 			return errOf(v3lockpb.NewLockClient(conn).Lock(ctx, &v3lockpb.LockRequest{Name: key, Lease: int64(lease)}))

@@ -18,6 +18,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc/metadata"
+
+	"requorum/internal/lab/slow"
 )
 
 func (c *cluster) logInAsRoot(client *clientv3.Client) (login context.Context) {
@@ -40,6 +42,7 @@ func samePassword(t *testing.T) *pb.AuthUserChangePasswordRequest {
 
 // Each member is sent a change of root's password, with one token. The first in the log ends that token.
 func TestNoCallOnItsWayToTheLogOutlivesItsLogin(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	first := members[0].client()
@@ -77,6 +80,7 @@ func TestNoCallOnItsWayToTheLogOutlivesItsLogin(t *testing.T) {
 
 // Campaigns go on at every member while their token's password is changed.
 func TestNoCampaignFollowsTheEndOfItsLogin(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	first := members[0].client()

@@ -103,6 +103,7 @@ func TestACopyThatSkipsAWriteAnswersNobody(t *testing.T) {
 }
 
 func TestACopyThatSkipsTheEndOfARightSendsNoEventUnderIt(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c := newCluster(t)
 	members, wrong := c.form(2), c.create(fleet.AsEmpty).runWith(skipping)
@@ -142,6 +143,7 @@ func TestACopyThatSkipsTheEndOfARightSendsNoEventUnderIt(t *testing.T) {
 
 // The learner skips the same write as its source, which stands for having been filled from it.
 func TestNoCopyOfAWrongCopyGetsAVote(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, wrongLeader := range map[string]bool{"the leader is its source": true, "its source no longer leads": false} {
 		t.Run(name, func(t *testing.T) {

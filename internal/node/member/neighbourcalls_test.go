@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/jsonapi"
 	"requorum/internal/node/livegate"
 	"requorum/internal/wire/pki"
@@ -61,6 +62,7 @@ func (c tricklingConn) Read(p []byte) (int, error) {
 }
 
 func TestASlowReaderHoldsUpNoListingOfSmallValues(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const tiny = 20
 	p := holding(t, replyBudget>>20+1)

@@ -58,6 +58,7 @@ func TestASortWithNoOrderIsOfEveryKey(t *testing.T) {
 }
 
 func TestAStreamedReadOfANegativeRevisionIsOfOneRevision(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, client := servingAlone(t)
 	// The keys outweigh what the connection holds, so the last is read after the put below.
@@ -81,6 +82,7 @@ func TestAStreamedReadOfANegativeRevisionIsOfOneRevision(t *testing.T) {
 }
 
 func TestAWatchGetsNoEventOfAnEarlierOneWithItsID(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, client := servingAlone(t)
 	stream, err := pb.NewWatchClient(client.ActiveConnection()).Watch(c.context(), anySize)

@@ -15,6 +15,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/slow"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/pace"
@@ -40,6 +41,7 @@ func (p *process) loggedAt(after fleet.Index, is func(*pb.InternalRaftRequest) b
 
 // The leader hears its follower late, so it learns of each commit well after the follower has.
 func TestAFollowerAppliesAWriteBeforeItsLeaderKnowsOfTheCommit(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	const delay = 100 * time.Millisecond
 	c := newCluster(t)

@@ -43,6 +43,7 @@ func TestAnEarlierReleaseDropsAPollsMessages(t *testing.T) {
 }
 
 func TestReadsTakeNoCommitAndOutlastASilentVoter(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	c.newKeeper().attach(members[1])

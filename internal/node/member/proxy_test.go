@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"requorum/internal/lab/known"
+	"requorum/internal/lab/slow"
 	"requorum/internal/wire/pki"
 )
 
@@ -99,6 +100,7 @@ func TestAProxyRenewsALeaseWithAuthOn(t *testing.T) {
 }
 
 func TestNoWatchThroughAProxyEndsUnseen(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for name, change := range map[string]func(context.Context, *clientv3.Client) error{
 		"password": func(ctx context.Context, root *clientv3.Client) error {

@@ -7,12 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"requorum/internal/lab/slow"
 )
 
 // endlessCompaction has a member rest for an hour after the first batch of a compaction.
 const endlessCompaction = "MEMBER_TEST_ENDLESS_COMPACTION"
 
 func TestMembersThatStartDuringALongCompactionAnswerBeforeItEnds(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	c, members := whole(t)
 	restart := func() {

@@ -40,6 +40,7 @@ func (p *process) answersWith(key, value string) bool {
 
 // Its sums match its wrong value, as they would after a bug in applying an entry.
 func TestASoundCopyThatIsWrongAnswersNobody(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, othersRestart := range []bool{false, true} {
 		c, members := whole(t)

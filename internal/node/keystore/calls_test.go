@@ -17,11 +17,13 @@ type call func(*side) []string
 type caller struct {
 	*rand.Rand
 	keys, padding int
+	// ballast is how many keys are put first and never touched. With many, most merges leave the oldest run out.
+	ballast int
 }
 
 func newCaller(seed uint64) caller {
 	r := rand.New(rand.NewPCG(seed, 0))
-	return caller{r, []int{3, 20, 300}[seed%3], []int{0, 150}[seed/3%2]}
+	return caller{r, []int{3, 20, 300}[seed%3], []int{0, 150}[seed/3%2], []int{0, 3000}[seed%2]}
 }
 
 // key gives some that are prefixes of others.
@@ -34,7 +36,7 @@ func (c caller) key() []byte {
 func (c caller) keyRange() (key, end []byte) {
 	switch key = c.key(); c.IntN(8) {
 	case 0:
-		return []byte{0}, []byte{}
+		return []byte("k"), []byte{}
 	case 1:
 		return key, []byte{}
 	case 2, 3:
@@ -100,6 +102,15 @@ func (c caller) transaction(s *side) call {
 		}
 		return append(all, fmt.Sprint(t.Rev(), len(t.Changes())))
 	}
+}
+
+func (c caller) putBallast(s *side) []string {
+	t := s.Write(traceutil.TODO())
+	defer t.End()
+	for n := range c.ballast {
+		t.Put(fmt.Append(nil, "ballast", n), nil, lease.NoLease)
+	}
+	return nil
 }
 
 func (c caller) grantOrRevoke() call {

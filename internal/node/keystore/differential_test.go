@@ -15,14 +15,13 @@ import (
 
 var seeds = flag.Uint64("seeds", 0, "how many seeds each random test runs")
 
-// eachSeed runs a test for short seeds under -short, and otherwise for four times as many.
-func eachSeed(t *testing.T, short uint64, test func(*testing.T, caller)) {
+// eachSeed runs a test for so many seeds, or for two under -short.
+func eachSeed(t *testing.T, count uint64, test func(*testing.T, caller)) {
 	t.Parallel()
-	count := short
 	if *seeds > 0 {
 		count = *seeds
-	} else if !testing.Short() {
-		count *= 4
+	} else if testing.Short() {
+		count = 2
 	}
 	for seed := range count {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -48,8 +47,9 @@ func (p *pair) agree(c call) {
 }
 
 func TestRandomCallsGetEtcdsAnswers(t *testing.T) {
-	eachSeed(t, 6, func(t *testing.T, c caller) {
+	eachSeed(t, 24, func(t *testing.T, c caller) {
 		p := &pair{t: t, caller: c, ours: ours(t), etcds: etcds(t)}
+		p.agree(c.putBallast)
 		p.watches = newWatchers(p)
 		for range 1500 {
 			p.step()

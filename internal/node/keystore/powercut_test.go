@@ -68,7 +68,7 @@ func between(c caller, before, after files) []files {
 
 func TestAPowerCutAtAnyWriteLeavesAnIndexThatFits(t *testing.T) {
 	slow.Test(t)
-	eachSeed(t, 2, func(t *testing.T, c caller) {
+	eachSeed(t, 6, func(t *testing.T, c caller) {
 		images := imagesOf(t, c)
 		reference, restarted, midSweep := newSide(t, Pace{}), newSide(t, hasty), 0
 		for i := 1; i < len(images); i++ {
@@ -82,6 +82,8 @@ func TestAPowerCutAtAnyWriteLeavesAnIndexThatFits(t *testing.T) {
 				saved := slices.ContainsFunc(slices.Collect(maps.Keys(index)), func(name string) bool { return strings.HasSuffix(name, ".run") })
 				require.Equal(t, !saved, restarted.db.Scanned(), "commit %d", i)
 				require.Equal(t, want, everything(restarted), "commit %d", i)
+				restarted.stop()
+				require.False(t, restarted.start().db.Scanned(), "the index no longer fits after commit %d and a sweep", i)
 				restarted.stop()
 			}
 			if isMidSweep(t, reference, images[i].db) {
@@ -106,4 +108,17 @@ func everything(s *side) []string {
 	)
 	s.compact(s.put("k1", "later"))
 	return append(all, s.contents()...)
+}
+
+func TestAPowerCutJustAfterACheckpointLeavesAnIndexThatFits(t *testing.T) {
+	t.Parallel()
+	s, restarted := newSide(t, calm).start(), newSide(t, calm)
+	revision := s.put("k", "v")
+	require.NoError(t, s.store().Checkpoint(t.Context()))
+	db, err := os.ReadFile(s.path())
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(restarted.path(), db, 0o600))
+	filesIn(t, s.indexDir()).writeTo(t, restarted.indexDir())
+	require.False(t, restarted.start().db.Scanned())
+	require.Equal(t, revision, restarted.Rev())
 }

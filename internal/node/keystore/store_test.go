@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -119,7 +120,7 @@ func TestAnIndexIsUsedOnlyWithTheRowsThatItIsOf(t *testing.T) {
 			held := s.Read(mvcc.ConcurrentReadTxMode, nil) // which keeps the sweep from deleting
 			t.Cleanup(held.End)
 			s.compact(s.Rev())
-			require.Eventually(t, func() bool { _, begun := s.store().index.Sweeps(); return begun > 0 }, patience, 1e6)
+			require.Eventually(t, func() bool { _, begun := s.store().index.Sweeps(); return begun > 0 }, patience, time.Millisecond)
 		}, nothing, false},
 	} {
 		from, to := base(), base()
@@ -160,13 +161,16 @@ func TestAReadOutlastsACompactionAndHoldsUpNoWrite(t *testing.T) {
 	s := ours(t)
 	s.put("k", "old")
 	reading := s.Read(mvcc.ConcurrentReadTxMode, nil)
+	end := sync.OnceFunc(reading.End)
+	defer end()
 	swept := s.compact(s.put("k", "new"))
 	for range 200 {
 		s.put("other", "")
 	}
+	require.Eventually(t, func() bool { _, begun := s.store().index.Sweeps(); return begun > 0 }, patience, time.Millisecond)
+	require.Never(t, func() bool { return s.db.Heading().Swept > 0 }, 300*time.Millisecond, 10*time.Millisecond, "a row that is deleted can no longer be checked")
 	require.Contains(t, s.read(reading, []byte("k"), nil, mvcc.RangeOptions{})[1], `"k"="old"`)
-	require.Zero(t, s.db.Heading().Swept, "a row that is deleted can no longer be checked")
-	reading.End()
+	end()
 	await(t, swept)
 }
 

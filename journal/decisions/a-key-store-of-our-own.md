@@ -48,17 +48,45 @@ Which rows die is worked out at the checkpoint, and not at each write. A start w
 
 ## What a start costs
 
-One lone voter had 1.95 million values of 1 KB, in an aged file of 3.2 GB, on a disk capped at 125 MB/s and 3,000 operations a second. It was killed after some thousands of writes, and its files were evicted.
+One lone voter had 1.95 million values of 1 KB, in an aged file of 3.2 GB. Its disk was capped at 125 MB/s and 3,000 operations a second, and its memory was not limited. It shared three cores of a host whose load average was 60 to 200. Before each start it was killed after some thousands of writes, and its files were evicted from the page cache. Release 0.1 started once, and this release ten times, on two such files.
 
 | | release 0.1 | now | target |
 | --- | --- | --- | --- |
-| A cold start serves after, s | 40 | 0.5 to 1.0 | 3 |
-| It reads, MB | 3,290 | 19 to 57 | 100 |
-| The member's own memory, MB | 890 | 71 to 121 | 100 |
+| A cold start serves after, s | 40 | 0.5 to 2.9 | 3 |
+| It reads, MB | 3,290 | 18 to 57 | 100 |
+| A start with no index serves after, s | | 34 and 49 | |
+| The member's own memory with an index, MB | 890 | 64 to 121 | 100, missed |
+| Its idle CPU beyond that of an empty member, in one run of two minutes | | 0.6 millicores | 3 |
+| Reads for each row that a cold compaction deletes, of 27,000 rows | | 1.9 | 2 |
+| The same, of 2,250 rows | | 2.6 and 2.7 | 2, missed |
+| A put's p99 during the larger compaction, ms | | 112 and 202 | 50, missed |
+| The same during the smaller, ms | | 26 and 60 | 50, missed once |
+
+A database of 8 GB was not run. One with as many keys, 7.8 million, and values of 64 bytes served after 0.8 to 0.9 s in three cold starts. It read up to 48 MB, and had up to 196 MB of its own memory.
+
+Three members with 1 GB that lost power together served after 1.8 s, and each disk read 5 MB. A watch over 800,000 rows caught up in 0.9 s, and the slowest write meanwhile took 60 ms.
+
+Why the misses:
+
+- **Memory.** The rows' checksums take 31 MB, and the collector may double the heap. The readings over 100 MB came just after a start that replayed its log, or after a burst of writes. The idle member had 87 MB.
+- **Reads of a small compaction.** The counts include the puts that ran meanwhile, and the branch pages, which were cold too. We did not count those apart.
+- **The puts' p99.** Each step of the sweep also writes the list of free pages, which takes 8 ms of this disk. The host was far too busy to tell how much that explains.
+
+Inside the store, with 300,000 keys in memory and no sync, the worse of three runs of `BenchmarkCalls` took:
+
+| | etcd's | ours |
+| --- | --- | --- |
+| A get, µs | 22 | 17 |
+| A put, µs | 29 | 30 |
+| A listing of 500 values, ms | 3.9 | 2.5 |
+| A count of all keys, ms | 167 | 47 |
+| A count of a database of 1,000 keys, µs | 36 | 73 |
 
 ## bbolt's free pages
 
-With the index solved, bbolt itself read the whole file to find its free pages. It can save their list with each commit instead, and a large database now does. That is the design's main cost. The aged file above has a list of about 1 MB, and every commit writes it whole: a sweep of 27,000 rows wrote 1,226 MB, of which its own pages are under 200. A list of over 2 MB is not saved, and then a start reads the file as before.
+With the index solved, bbolt itself read the whole file to find its free pages. It can save their list with each commit instead, and a large database now does. That is the design's main cost. The aged file above has a list of about 1 MB, and every commit writes it whole: a sweep of 27,000 rows wrote 1,226 MB, of which its own pages are under 200. A list of over 2 MB is not saved.
+
+A file with no list, such as one that 0.1 ran on, is scanned in order, and that scan commits the list before bbolt opens the file. bbolt's own walk would take a request for each page when the cache is short.
 
 The list has no checksum, and bbolt would overwrite a page that it names wrongly. So a start checks its form, a scrub of a stopped volume checks it against the pages in use, and a snapshot leaves it out. A wrong entry that passes destroys rows of that one copy, which its checksums then show, as they do any rot.
 
@@ -66,13 +94,16 @@ The better design opens the file with no free pages, and finds them during the n
 
 ## Wrong guesses
 
+- We gave scratch files no name, so that none could be left behind. But an agent kills a member that writes to a deleted file, since that is how it notices a lost volume. Every cluster with some tens of thousands of keys was then killed at each start. All of our tests passed, because no fleet test had that many keys, and the member's own tests have no agent. An independent check found it. The file now keeps its name until it is reopened for reading, and a fleet test has 30,000 keys.
 - We meant to let a read outlive the sweep of its rows, since bbolt's snapshot keeps them. But their checksums go with them, so those rows would have been served unchecked. A sweep now waits for earlier reads.
 - We took a range with a limit for a way to read the history in pages. etcd's backend fills the limit from the rows that it has yet to commit, and skips earlier ones. The index now says where each page ends.
 - One sweep serves all the compactions that are waiting, where etcd does them in turn. The comparison of copies relied on that order, and would have summed rows while they went. It now holds later sweeps off.
 
 ## Tests
 
-`TestRandomCallsGetEtcdsAnswers` compares the store with etcd's, and `TestAPowerCutAtAnyWriteLeavesAnIndexThatFits` starts it from the files as they were before every commit. The latter models the index's directory between two commits, and does not tear bbolt's own pages. `TestPlantedBugsAreCaught` plants 21 bugs, one at a time.
+`TestRandomCallsGetEtcdsAnswers` compares the store with etcd's, and `TestAPowerCutAtAnyWriteLeavesAnIndexThatFits` starts it from the files as they were before every commit. The latter models the index's directory between two commits, and does not tear bbolt's own pages. `TestPlantedBugsAreCaught` plants 21 bugs, one at a time. At first four went unnoticed, and a fifth was caught only by luck. Two of them were in merges that leave the oldest run out, which the small random databases hardly ever made.
+
+The member's short tests also passed with every index saved and a checkpoint every five rows. So did kube-apiserver through a zone's loss and Patroni through a recovery, with the default settings.
 
 ## What remains
 
@@ -81,4 +112,4 @@ The better design opens the file with no free pages, and finds them during the n
 3. Move the rows' checksums out of the heap. At 8 GB they take 125 MB.
 4. Give the ledger and `etcddb` this store. That removes `PointStore`, `ResumeCompaction`, `ForgetCompactionHashes` and `sums/sweeping.go`. The store could also keep the order of responses that `etcdhooks/watchorder.go` adds.
 5. A watch of one key from far back still reads every later row, although the index knows which are the key's.
-6. Build the index before an upgrade restarts a member, so that its first start need not scan.
+6. Build the index before an upgrade restarts a member, so that its first start need not scan. Until then a start of over two minutes shows the upgrade as stopped, until that member serves.

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"reflect"
@@ -18,6 +19,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/rows"
+	"requorum/internal/lab/known"
 	"requorum/internal/node/boltfile"
 	"requorum/internal/node/fatal"
 	"requorum/internal/node/keystore"
@@ -49,11 +51,12 @@ func init() {
 	}
 }
 
-// withWrongIndex returns a lone voter whose index has "victim" as "victio", and passes its checksums, as after a bug in making it.
-func withWrongIndex(t *testing.T) *process {
+// withWrongIndex returns the first of some voters. Its index has "victim" as "victio", and passes its checksums, as after a bug in making it.
+func withWrongIndex(t *testing.T, voters int) *process {
 	c := newCluster(t)
-	p := c.form(1)[0]
-	serve(time.Hour, p)
+	members := c.form(voters)
+	serve(time.Hour, members...)
+	p := members[0]
 	c.put(p.client(), "victim", "v")
 	p.bury(p.client())
 	p.kill()
@@ -82,7 +85,7 @@ func TestAFullComparisonFindsAWrongIndex(t *testing.T) {
 	for name, compacted := range map[string]bool{"in the history": false, "before a compaction": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := withWrongIndex(t)
+			p := withWrongIndex(t, 1)
 			if compacted {
 				eventually(t, func() error { return errOf(p.client().Compact(p.c.context(), p.c.put(p.client(), "other", ""))) })
 			}
@@ -115,7 +118,7 @@ func TestASoundIndexPassesWhateverOneRevisionDidToAKey(t *testing.T) {
 
 func TestAListOfKeysByAWrongIndexEnds(t *testing.T) {
 	t.Parallel()
-	p := withWrongIndex(t)
+	p := withWrongIndex(t, 1)
 	p.c.put(p.client(), "victim", "v") // so that the index has it under both names
 	require.NoError(t, errOf(api.NoteDispute.Call(p.c.context(), p.c.operator, p.Address.Control, p.Identity)))
 	admin := rpc.NewClient(p.c.issue(pki.Admin, "admin"), pki.Member)
@@ -150,4 +153,19 @@ func TestAMemberWithAFlippedBitInItsIndexGivesNoWrongAnswer(t *testing.T) {
 	_, err := kv.Range(c.context(), &pb.RangeRequest{Key: []byte("victim")})
 	require.Error(t, err)
 	p.requireEndsAndMends()
+}
+
+func TestAMemberWithAWrongIndexGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	p := withWrongIndex(t, 3)
+	var result error
+	client := p.client()
+	eventually(t, func() error {
+		reply, err := client.Get(p.c.context(), "victim")
+		if err == nil && len(reply.Kvs) == 0 {
+			result = errors.New("an acknowledged key is missing")
+		}
+		return err
+	})
+	known.Bug{Name: "a-wrong-index-answers", Symptom: "key is missing"}.Always(t, result)
 }

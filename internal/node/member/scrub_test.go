@@ -86,7 +86,7 @@ func TestAScrubFindsAWrongIndex(t *testing.T) {
 	for _, compacted := range []bool{false, true} {
 		t.Run(fmt.Sprint("compacted: ", compacted), func(t *testing.T) {
 			t.Parallel()
-			p := withWrongIndex(t)
+			p := withWrongIndex(t, 1)
 			if compacted {
 				eventually(t, func() error {
 					return errOf(p.client().Compact(p.c.context(), p.c.put(p.client(), "other", ""), clientv3.WithCompactPhysical()))

@@ -1,6 +1,6 @@
 # A wrong index answers until the next full comparison
 
-**Fixed for damage** by [a key store of our own](../decisions/a-key-store-of-our-own.md), whose index has a checksum on each block and on each entry in memory. `TestAMemberWithAFlippedBitInItsIndexGivesNoWrongAnswer` is its test. An index that a bug has made wrong passes its checksums, and can still answer until the next scrub, which [the limits](../../docs/reference/limits.md) say. The rest of this entry is from before that. Found by a model reader of the limits.
+**Open for a bug, and fixed for damage** by [a key store of our own](../decisions/a-key-store-of-our-own.md), whose index has a checksum on each block and on each entry in memory. `TestAMemberWithAFlippedBitInItsIndexGivesNoWrongAnswer` is its test. An index that a bug has made wrong passes its checksums, and can still answer until the next scrub. Since the index is saved, a restart no longer mends that. The rest of this entry is from before that. Found by a model reader of the limits.
 
 **How it shows.** One bit of a key's name is flipped in one member's index. That member says that the key does not exist, beside two right voters, for up to 6 hours. A write that depends on the key makes rows differ, and is caught at once.
 

@@ -57,14 +57,16 @@ about 100 CPU-seconds, on files, handshakes and elections. So some tests had to 
 
 | part | CPU-seconds before | after | change |
 | --- | --- | --- | --- |
-| Linking and vetting 90 test programs | 132 | 158 | None. New packages were added meanwhile |
-| The member's tests | 325 | 107 | The 81 costliest of 331 are marked slow |
-| The seeded simulation | 126 | 40 | 200 seeds in place of 500, and 2 in place of 5 for each ailment |
-| The agent's | 96 | 45 | 30 of 121 are marked |
-| The ledger's | 108 | 86 | 4 are marked |
-| All others | about 225 | 137 | 38 are marked |
+| Linking and vetting about 90 test programs | 132 | 147 | None. New packages were added meanwhile |
+| The member's tests | 325 | 70 | The 102 costliest of 347 are marked slow |
+| The seeded simulation | 126 | 37 | 200 seeds in place of 500, 2 in place of 5 for each ailment, and 2 replays in place of 100 |
+| The agent's | 96 | 30 | 39 of 125 are marked |
+| The ledger's | 108 | 55 | 21 of 155 are marked |
+| All others | about 225 | 117 | About 40 are marked |
 
-The first column joins several runs, so it is approximate. The command also runs eight packages at once in place of two, so that those which only wait overlap. It then took 5 minutes 42 s, and 573 CPU-seconds, while the host's load was between 90 and 430.
+The first column joins several runs, so it is approximate. The command also runs eight packages at once in place of two, so that those which only wait overlap. At 6637cac4 it passed in **4 minutes 11 s**,
+with 456 CPU-seconds. That is one run, at a load of 90 to 190, and it leaves out the first compilation. A first round of marks, at 1.2 CPU-seconds, had given 5 minutes 42 s, and the new tests of half an
+hour's work took that to 6 minutes 34 s. So the figure drifts unless new tests are marked, and a third of it is linking, which no mark removes.
 
 We considered skipping every test that starts a member, in the shared helper. That needs no marks and never drifts, but the README's command would then have run no real member. `slow.Test` is a mark of its
 own, and not `testing.Short`, because the race detector's stage uses `-short` to leave out fleets and large data, and must still see these tests.
@@ -74,6 +76,9 @@ own, and not `testing.Short`, because the race detector's stage uses `-short` to
 Fleets ask for room before they start, and other tests don't. The two kinds ran side by side for most of a run, with the tests of other programs and a drill as well. Now they take turns: first the quick
 and slow tests, then the race detector, and then the fleets. One drill at a time runs beside the first two, and lint and the seeds take idle cycles throughout. Each stage runs more at once than it did,
 since it has the machine to itself.
+
+In the first two runs, other work kept the host's load between 100 and 300. The quick and slow tests ended after 6 minutes, and the race detector's after 12 to 13. In the first run the fleets then took
+12 minutes, and all passed. The seeds had not ended after 26 minutes, since that work left few idle cycles, and were stopped by hand. The layout has yet to be timed on a quiet host.
 
 ## Random sequences
 

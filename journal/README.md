@@ -101,6 +101,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [A key store of our own](decisions/a-key-store-of-our-own.md). An index on disk, so that a member starts without reading its database.
 - [Reading a database in its file's order](decisions/reading-in-the-files-order.md). Why an old database was copied at a ninth of its disk's speed.
 - [A compaction that reads little, and one pace for a machine](decisions/a-compaction-that-reads-little.md). Compacting a database that is not in memory.
+- [Drills with old data and little memory](decisions/drills-with-old-data.md). Making a benchmark's database behave as one in service.
 - [A boot that makes progress](decisions/a-boot-that-makes-progress.md). Telling a slow boot from one that hangs.
 - [Stalls during a repair](decisions/stalls-during-a-repair.md). Comparisons, mirrors' backlogs, backups and slow appliers.
 - [A zone that returns is not copied again](decisions/a-zone-that-returns.md). Catching old volumes up from the log.

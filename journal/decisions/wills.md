@@ -59,7 +59,7 @@ CI runs seeds 1 to 1,000 of `wills` and 1 to 500 of `wills and a disaster`. A lo
 
 | seed | breach | what we know |
 | --- | --- | --- |
-| 3922 | No log contradicts a reply | **Not diagnosed, and it may be a real fault of the design.** The heir was cut off after it had decided, with its log at 386@2.1. The contest took generation 3 for void, and generation 4 went on from 382@2.1. Look first at whether the heir's carry makes its uncommitted tail count as committed (rule 20) |
+| 3922 | No log contradicts a reply | **It may be a real fault, and may need no will.** The heir had led term 2.1, and was cut off after it had decided, with its log at 386@2.1. The contest took generation 3 for void, and generation 4 went on from 382@2.1. Meanwhile the heir had committed its tail alone in generation 3, and `vouchForTerm` had called term 2.1 whole. The simulation tells every member that at once, even one that is cut off. The product tells only the peers in its membership. Find out whether a survivor can hear it from an origin whose generation never opens. If so, vouch only once the gate is open |
 | 3346, 5440 | A rebuild finds the last generation that opened | The heir never opened its gate, the contest recorded its generation as one that may have opened, and a rebuild then did not. The check may be counting a generation that never served. That is a guess |
 | 1228 | The cluster stays blocked | No will is involved and no write is lost. It is in the known issues, with an expected failure in `restate/unrewritten_test.go` |
 

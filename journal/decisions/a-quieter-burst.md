@@ -17,7 +17,7 @@ In each row that change alone was switched off, with all the others on. Two flee
 | Garbage is collected as usual | MB by which an operator grew | 255 to 315 | 105 to 157 |
 | Rejoins wait for every gate | Rejoins begun before the last first write | 110 to 334 | 0 |
 
-With all of them off, the busiest 150 ms had 1,813 to 2,860 reports. The operators allocate about 930 MB either way, and nothing here reduced that. Those runs showed two faults, in the word and in the holders' entries, which are described below with the figures after their repair.
+With all of them off, the busiest 150 ms had 1,813 to 2,860 reports. The operators allocate about 930 MB either way, and nothing here reduced that. Those runs showed two faults, in the word and in the holders' entries. Both are described below, and the last section has one run after their repair.
 
 ## The word
 
@@ -64,3 +64,23 @@ We expected the handshakes, but all 10,032 machines had their lines within 25 s.
 | The model began with no mirrors | The operators made about 50 a second, of 6,000 | It begins with them |
 | A busy operator probed 384 machines at once, each with a handshake | The probes timed out together, and hundreds of live machines were called silent | At most 16 while live machines are heard seconds late |
 
+**It now starts, and still has no figure.** In one run near d32eb3e8, all 40,000 clusters were healthy within two minutes, and hardly any machine was called silent. The operators used 7.0 to 7.9 of their 8 cores throughout. The run then failed while the healthy fleet was being measured, because an operator's replica of the ledger had closed. We did not trace that, and infer that it was starved. The last two rows above were not timed alone. Reports are the largest cost that is left, at about 30% of the profile.
+
+## Where it stands
+
+One run of 4,000 near d32eb3e8, alone on a quiet host, came after both repairs.
+
+| | all changes off | now |
+| --- | --- | --- |
+| The operators' calls that carry the word | 1,344 to 3,020 | 717 |
+| Calls between machines that pass it on | 0 | 7,485 |
+| Reports to one operator in the busiest 150 ms | 1,813 to 2,860 | 874 |
+| MB sent to living holders | 19.4 to 19.9 | 10.1 |
+| KB sent to dead machines | 3,717 to 8,323 | 13 |
+| MB by which an operator grew | 247 to 288 | 158 |
+| Early rejoins | 230 to 302 | 0 |
+| p99, s | 1.40 to 2.00 on the busy host, and 1.03 to 1.52 on a quiet one | 1.31 |
+
+**The burst is quieter at the operators, but we have shown no gain in time,** here or in [the storm](timelines.md#the-storm). Neither has a network that drops packets, so only a run on many hosts can show one.
+
+The word is still not as cheap as it should be. Each machine got it 11 times, where two would do. We infer that the zone fell in several pieces, which the operators named differently, and that a saturated model made both relays act. The next step is to gather the pieces of a few milliseconds into one word, and to let a relay skip any word that names no new place.

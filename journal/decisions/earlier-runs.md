@@ -591,3 +591,27 @@ That upgrade failed 385 requests: the older build's keepers stop abruptly.
 | The leader's is away for 1.5 s in every 3 | 1.1 s | 1.1 s | 0% | 27% |
 
 The target is no gap more than 3 s longer than stock's. With two slow followers a write succeeds only by chance, and stock's gap has ranged from 10 to 17 s.
+
+## The storm at f0e6bdd, against ddde32b
+
+A zone and its operator die under 900 writes/s. Of 120 clusters with 510 members and 1 to 16 MB each, 60 lose quorum. Commit f0e6bdd and the last release, ddde32b, each ran this three times, in turn, on one host. Every check passed, and no acknowledged write was lost.
+
+```sh
+requorum drill scenarios/storm.yaml --seed 911
+```
+
+| | f0e6bdd | ddde32b |
+| --- | --- | --- |
+| Time to writable: p50, s | 0.39, 0.39, 0.40 | 0.56, 0.50, 0.51 |
+| **p99, s** | **0.42, 0.67, 0.40** | **0.73, 0.59, 0.58** |
+| The p99 of the clusters that kept quorum, s | 0.22, 0.48, 0.22 | 0.35, 0.31, 0.35 |
+| Their writes' p99 during the repair, ms | 19, 32, 21 | 29, 18, 15 |
+| Requests that failed at the gateway on a cut connection | 18, 19, 19 | 75, 71, 63 |
+| Writes whose outcome a member called unknown | 9, 11, 9 | 0, 0, 0 |
+| Writes that failed, with those sent to dead members' own addresses | 1,160, 1,340, 1,355 | 1,310, 1,236, 1,193 |
+| All at full size, s | 55, 64, 65 | 60, 56, 55 |
+| The busiest operator's cores | 0.91, 0.82, 0.80 | 0.88, 0.82, 0.82 |
+| Its memory, MB | 237, 230, 228 | 214, 213, 216 |
+| The whole drill's CPU, s | 1,528, 1,661, 1,623 | 1,682, 1,443, 1,407 |
+
+In the second run of f0e6bdd the first outages had a p99 of 0.42 s, and two clusters later waited 0.26 s more. The two commits don't face quite the same test. New clusters' first leaders are spread now, so the dead zone leads about a third of the clusters that keep quorum. In ddde32b it led them all. On a host that withheld up to a fifth of its CPU, one run of commit 919c14c had a p99 of 2.3 s.

@@ -21,3 +21,38 @@ Hosts are sampled every 50 ms from `/proc`. Having agents keep such samples woul
 
 We first meant to stop the drill's polling for a fixed two seconds. That would have hidden the time to a second voter, which can be under one. It now stops only until its clusters take writes. A shard also asks only for its own clusters, where it used to fetch the whole fleet.
 
+## The storm
+
+This is the drill's own table for `storm` with seed 933, near commit d32eb3e8, on one 32-core VM. It is the worse of the two runs on a quiet host, and [the manual](../../docs/reference/performance.md#the-storm) has all three beside those of release 0.1. Every check passed, and none of 66,589 acknowledged writes was lost.
+
+| time to writable, ms | p50 | p99 | least possible |
+| --- | --- | --- | --- |
+| **60 that lost quorum** | 403 | 706 | 153: a wait of 150, three round trips of 0.9 and a sync of 0.4 |
+| Their first outage | 403 | 444 | the same |
+| Their later waits | 0 | 263 | 0 |
+| 60 that kept quorum, which had no later waits | 29 | 459 | 155, for those that lost their leader |
+
+| lost quorum, ms after the fault | half | 90% | last | own length: p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| verdict | 164 | 164 | 164 | 164 | 164 |
+| looked | 186 | 195 | 202 | 22 | 38 |
+| closed | 216 | 227 | 230 | 27 | 41 |
+| sealed | 232 | 252 | 255 | 21 | 33 |
+| decided | 260 | 297 | 299 | 32 | 50 |
+| started | 321 | 362 | 371 | 55 | 97 |
+| opened | 350 | 382 | 389 | 23 | 38 |
+| serving | 365 | 396 | 409 | 15 | 38 |
+| **first write** | **403** | **433** | **444** | 38 | 102 |
+| two voters | 2,268 | 11,968 | 15,035 | 1,870 | 14,644 |
+| full size | 25,780 | 37,564 | 41,162 | 21,738 | 38,893 |
+
+| writes, ms: p50 / p99 | before | first outage | repair | after |
+| --- | --- | --- | --- | --- |
+| Lost quorum | 4.4 / 12 | 158 / 2,009 | 4.8 / 46 | 6.1 / 18 |
+| Kept quorum | 3.8 / 11 | 163 / 2,009 | 4.8 / 48 | 5.3 / 18 |
+
+Until the 90%, the host's processors spent 37% computing, 20% in the kernel, 5% on the network, 6% waiting for the disk and 32% idle. Its disk was busy for 74% of that time, and it dropped no packet.
+
+The first 90% waited for the verdict (40%), members and keepers (23%), the ledger (21%), the client (10%), and the alarm and first look (5%). The last six lost their extra time mostly in later waits (46%), which we did not trace. Five of them belonged to one operator.
+
+So the first outage is 2.9 times its limit. No one stage after the verdict stands out, which is the case for taking stages away and not for tuning them.

@@ -14,9 +14,10 @@ import (
 )
 
 // HTTP2 keeps net/http from taking more of a request that waits than gRPC does. The connection's window has room for all that
-// may wait, or they would leave none for the request whose turn has come.
+// may wait, or they would leave none for the request whose turn has come. It stays well below the protocol's limit, since
+// net/http credits a cancelled request's body twice, and panics if that takes the window past the limit.
 func HTTP2(streams int) *http.HTTP2Config {
-	return &http.HTTP2Config{MaxConcurrentStreams: streams, MaxReceiveBufferPerStream: intake.Window, MaxReceiveBufferPerConnection: 1<<31 - 1}
+	return &http.HTTP2Config{MaxConcurrentStreams: streams, MaxReceiveBufferPerStream: intake.Window, MaxReceiveBufferPerConnection: 1 << 30}
 }
 
 // ServeGRPC serves a gRPC call that came through net/http, in its turn. There gRPC reads a request as soon as it has the call.

@@ -68,7 +68,7 @@ func between(c caller, before, after files) []files {
 
 func TestAPowerCutAtAnyWriteLeavesAnIndexThatFits(t *testing.T) {
 	slow.Test(t)
-	eachSeed(t, 6, func(t *testing.T, c caller) {
+	eachSeed(t, 8, func(t *testing.T, c caller) {
 		images := imagesOf(t, c)
 		reference, restarted, midSweep := newSide(t, Pace{}), newSide(t, hasty), 0
 		for i := 1; i < len(images); i++ {

@@ -53,13 +53,13 @@ The model has 17 weakened rules for this design, and two first sketches that fai
 
 Three of them weaken the simulation's own ledger or survey, because the product has none of that code yet. They must move to it.
 
-### Four seeds that still fail
+### Four seeds that failed
 
 CI runs seeds 1 to 1,000 of `wills` and 1 to 500 of `wills and a disaster`. A longer campaign ran 7,000 of each. The first blow had no breach, and the second had four. These numbers replay at the commit that added this section.
 
 | seed | breach | what we know |
 | --- | --- | --- |
-| 3922 | No log contradicts a reply | **It may be a real fault, and may need no will.** The heir had led term 2.1, and was cut off after it had decided, with its log at 386@2.1. The contest took generation 3 for void, and generation 4 went on from 382@2.1. Meanwhile the heir had committed its tail alone in generation 3, and `vouchForTerm` had called term 2.1 whole. The simulation tells every member that at once, even one that is cut off. The product tells only the peers in its membership. Find out whether a survivor can hear it from an origin whose generation never opens. If so, vouch only once the gate is open |
+| 3922 | No log contradicts a reply | **Mended.** The heir had led term 2.1, and was cut off after it had decided, with its log at 386@2.1. The contest took generation 3 for void, and generation 4 went on from 382@2.1. Meanwhile the heir had committed its tail alone in generation 3, and had called term 2.1 whole. By reasoning, the product could do the same with no will: a source can have a learner before it opens, and can then be abandoned. So a member now tells the others of a whole term only once its generation has opened. The seed is kept as a weakened form of rule 20 |
 | 3346, 5440 | A rebuild finds the last generation that opened | The heir never opened its gate, the contest recorded its generation as one that may have opened, and a rebuild then did not. The check may be counting a generation that never served. That is a guess |
 | 1228 | The cluster stays blocked | No will is involved and no write is lost. It is in the known issues, with an expected failure in `restate/unrewritten_test.go` |
 
@@ -78,7 +78,7 @@ CI runs seeds 1 to 1,000 of `wills` and 1 to 500 of `wills and a disaster`. A lo
 
 ## What remains
 
-`plan.Policy.Wills` must stay off until seeds 3922, 3346 and 5440 above are explained and steps 1 to 5 are done. The simulation's `heir.go` and `keeper.go` show each call that the real parts must make.
+`plan.Policy.Wills` must stay off until seeds 3346 and 5440 above are explained and steps 1 to 5 are done. The simulation's `heir.go` and `keeper.go` show each call that the real parts must make.
 
 1. **Keeper.** Add a call for `message.StandbyRequest`, which syncs a header if `mirror.Judge` allows. Load a standby at a start, count it as intact in `Standing.Admits`, and testify `Unused` and `Sealed`. Delete an unused one on `Standing.Unnamed`. The operator must answer for standbys before `judgeUnlisted`, and lower their `From` to the archive's end. Refresh the standing while the cluster is healthy, so that no read is on the path.
 2. **Agent.** Keep a `heir.Memory` for each volume. Renew its tenure at each start and adoption of a process, and for a survey's read, which needs a field in that request. Check `Admits` under the volume's lock. Report the tenure in `VolumeState`, and in the hints, so that a restart brings a look. Add the call for `message.Word`, with the loop of `heirRun`. Mark the gate open with no copy of the record, as `heirRun.leads` does.

@@ -29,6 +29,10 @@ func (s Sent) Lost(t Terms) bool { return s.last != 0 && t.Committed() && t.Appl
 // committed log has an entry of the term found at that index.
 func EndedWhole(led fleet.Position, found fleet.Term) bool { return found == led.Term }
 
+// MayVouch reports whether a member may tell the others of a term that it has found whole. What it committed in a
+// generation that has yet to open can still be given up, and the others would then never apply those entries.
+func (g *Gate) MayVouch(v View) bool { return g.Opened(v) }
+
 // InNoLog reports whether lost proposals were all sent in terms that ended whole. Otherwise an override may yet apply one,
 // after other entries than its repeat followed. No reply may then say that something was left unwritten.
 func InNoLog(lost, whole []Sent) bool {

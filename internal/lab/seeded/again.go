@@ -95,10 +95,14 @@ func (p *process) noteSent(messages []*pb.Message) {
 }
 
 // vouchForTerm has every member hear at once if the last term that this process led was whole.
+// Until its generation has opened, only the process itself knows that.
 func (p *process) vouchForTerm() {
 	if led := p.led; led.Term != 0 && led.Term < p.state.Term && p.terms().Committed() {
 		if found := p.state.at(led.Index); found.Index == led.Index && gate.EndedWhole(led, found.Term) {
-			p.w.history.whole = append(p.w.history.whole, gate.SentIn(led.Term))
+			p.whole = append(p.whole, gate.SentIn(led.Term))
+			if p.gate.MayVouch(p.view()) {
+				p.w.history.whole = append(p.w.history.whole, gate.SentIn(led.Term))
+			}
 		}
 		p.led = fleet.Position{}
 	}
@@ -106,7 +110,7 @@ func (p *process) vouchForTerm() {
 
 // showResult takes every write for one that is refused the second time. No log may then have its first proposal, for an override to apply.
 func (p *process) showResult(a *awaited, e *entry) {
-	if len(a.lost) == 0 || p.w.truth.forgetful || !gate.InNoLog(a.lost, p.w.history.whole) { // a lost ledger may use a term twice
+	if len(a.lost) == 0 || p.w.truth.forgetful || !gate.InNoLog(a.lost, slices.Concat(p.whole, p.w.history.whole)) { // a lost ledger may use a term twice
 		return
 	}
 	p.w.count("result of a second proposal shown")

@@ -64,6 +64,7 @@ type process struct {
 	calls, parked []*call
 	awaited       []*awaited
 	led           fleet.Position // the last that it sent or saved as a leader
+	whole         []gate.Sent    // the terms that it led, and found whole
 	// leaseLength is zero until it has had a lease, and so knows that its generation has opened.
 	leaseLength time.Duration
 	watched     bool

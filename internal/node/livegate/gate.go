@@ -98,6 +98,14 @@ func (g *Gate) Opened() bool {
 	return g.rules.Opened(view)
 }
 
+// MayVouch is as in package gate.
+func (g *Gate) MayVouch() bool {
+	view := g.etcd.View()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.rules.MayVouch(view)
+}
+
 // LeaseLeft is how long the lease still runs. It is negative if there is none.
 func (g *Gate) LeaseLeft() time.Duration {
 	g.mu.Lock()

@@ -87,8 +87,11 @@ func (m *member) vouchForTerm(ctx context.Context) {
 		return
 	}
 	whole := n.port.whole.endedWhole(terms.Applied, m.log.Load().memory.Term)
+	if whole == 0 || !m.gate.MayVouch() {
+		return
+	}
 	for _, peer := range n.membership() {
-		if whole != 0 && peer.ID != n.id() {
+		if peer.ID != n.id() {
 			n.port.forward(&raftpb.Message{
 				Type: wholeTerm.Enum(), From: new(uint64(n.id())), To: new(uint64(peer.ID)), Term: new(uint64(terms.Applied)), LogTerm: new(uint64(whole)),
 			})

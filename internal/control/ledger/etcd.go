@@ -58,6 +58,13 @@ func barrier(ctx context.Context, server *etcdserver.EtcdServer) error {
 // startEtcd runs the etcd server without listeners: the replica owns the peer port, because it must
 // answer there while etcd can't run, and calls come from inside the process.
 func (r *replica) startEtcd(dataDir string, db *sums.Guard) (*etcdserver.EtcdServer, error) {
+	// etcd ends the process if its log is locked. The last server's lock can outlast that server for a moment,
+	// since a child that is being started has a copy of every descriptor until it runs its own program.
+	unlock, err := etcddir.LockToRead(dataDir)
+	if err != nil {
+		return nil, err
+	}
+	unlock()
 	if err := etcddir.Flush(dataDir); err != nil {
 		return nil, err
 	}

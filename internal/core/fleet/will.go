@@ -92,6 +92,20 @@ func (w *Will) HasStandby(id MirrorID, keeper MachineID) bool {
 	return w != nil && slices.ContainsFunc(w.Standbys, func(s WillMirror) bool { return s.ID == id && s.Site.Machine == keeper })
 }
 
+// Machines returns those that the heir calls, and its own: the survivors', and the keepers of the mirrors and standbys.
+func (w *Will) Machines() (machines []MachineID) {
+	for _, voter := range w.Voters {
+		if voter.Tenure != "" {
+			machines = append(machines, voter.Site.Machine)
+		}
+	}
+	for _, m := range slices.Concat(w.Mirrors, w.Standbys) {
+		machines = append(machines, m.Site.Machine)
+	}
+	slices.Sort(machines)
+	return slices.Compact(machines)
+}
+
 // StandbyMirrors returns the standbys as the record lists them once the heir's generation has begun.
 func (w *Will) StandbyMirrors() (mirrors []Mirror) {
 	for _, s := range w.Standbys {

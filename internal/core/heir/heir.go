@@ -160,7 +160,7 @@ func (r *Recovery) decide(now time.Time) *message.CarryRequest {
 	r.certificate = &certificate
 	carry := &message.CarryRequest{From: heir.Identity, To: r.will.Heir, Origin: certificate.Origin}
 	for _, s := range r.will.StandbyMirrors() {
-		carry.Mirrors.Waits = append(carry.Mirrors.Waits, fleet.MirrorLink{ID: s.ID, Keeper: s.Keeper, Address: r.word.Keepers[s.Keeper]})
+		carry.Mirrors.Waits = append(carry.Mirrors.Waits, fleet.MirrorLink{ID: s.ID, Keeper: s.Keeper, Address: r.word.Agents[s.Keeper]})
 	}
 	return carry
 }

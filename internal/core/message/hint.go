@@ -16,6 +16,8 @@ type VolumeHint struct {
 	Carried fleet.Generation `json:"carried,omitempty"`
 	Lineage fleet.Generation `json:"lineage,omitempty"`
 	Running bool             `json:"running,omitempty"`
+	// Tenure is as in VolumeState.
+	Tenure fleet.Tenure `json:"tenure,omitzero"`
 	// Exited is set while the agent knows that no etcd runs there: the process has ended, and any that it began since has yet to boot.
 	Exited bool `json:"exited,omitempty"`
 	// Busy is set if the member is silent, or has just been, and the kernel shows that it is at work (detect.Effort).

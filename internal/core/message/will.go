@@ -20,8 +20,8 @@ type Word struct {
 	Record fleet.Cluster `json:"record"`
 	// Floors are all that the sender knows.
 	Floors fleet.Floors `json:"floors,omitempty"`
-	// Keepers has the address of each standby's keeper.
-	Keepers map[fleet.MachineID]string `json:"keepers"`
+	// Agents has the address of the agent on each of the will's Machines.
+	Agents map[fleet.MachineID]string `json:"agents"`
 	// DownSince is when the sender first missed the quorum.
 	DownSince time.Time `json:"downSince,omitzero"`
 }

@@ -22,6 +22,8 @@ type Standing struct {
 	Unwanted bool `json:"unwanted,omitempty"`
 	// Unnamed lets it delete a standby that has taken no save, since no will names it.
 	Unnamed bool `json:"unnamed,omitzero"`
+	// Heir is the machine whose agent may seal the mirror and read it, since the cluster's will names it (rule 23).
+	Heir fleet.MachineID `json:"heir,omitzero"`
 	// From is the entry that a mirror with none should begin after.
 	From fleet.Index `json:"from,omitempty"`
 	// Spare lets it drop the entries up to this one.
@@ -70,7 +72,7 @@ func Judge(c fleet.Cluster, floors fleet.Floors, keeper fleet.MachineID, ref Ref
 	case m.State == fleet.Discarded:
 		return Standing{Unwanted: true}
 	case !m.Awaited() || m.Of.Generation() != c.Generation || c.Phase == fleet.Closing || c.Will.At(fleet.WillInEffect):
-		return Standing{}
+		return Standing{Heir: heirOf(c.Will, ref.ID)}
 	}
 	var others []fleet.FloorKey
 	for _, other := range c.Members {
@@ -86,7 +88,15 @@ func Judge(c fleet.Cluster, floors fleet.Floors, keeper fleet.MachineID, ref Ref
 	if o := c.Origin; (o.Backup != nil || o.Kind() == fleet.NewHistory) && (c.Phase == fleet.Opening || m.From <= o.End().Index) {
 		from = min(from, o.End().Index) // nothing is archived yet, so it must reach back to the base in the store, or the old mirrors
 	}
-	return Standing{Live: true, InForce: m.State == fleet.InForce, From: from, Spare: spare, Others: others}
+	return Standing{Live: true, InForce: m.State == fleet.InForce, From: from, Spare: spare, Others: others, Heir: heirOf(c.Will, ref.ID)}
+}
+
+// heirOf returns the heir's machine, if a will that may yet be carried out counts on that mirror's testimony.
+func heirOf(w *fleet.Will, id fleet.MirrorID) fleet.MachineID {
+	if !w.At(fleet.WillDrafted, fleet.WillMade, fleet.WillInEffect) || !slices.ContainsFunc(w.Mirrors, func(m fleet.WillMirror) bool { return m.ID == id }) {
+		return ""
+	}
+	return w.Voter(w.Heir.Volume).Site.Machine
 }
 
 // judgeStandby is for a mirror that may be a will's standby (rule 23). Once the will is made, its keeper must not make it

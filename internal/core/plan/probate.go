@@ -61,10 +61,10 @@ func (p *planner) settleWill(heard map[fleet.VolumeID]Seen) (only bool) {
 
 func (p *planner) sendWord() {
 	w := p.next.Will
-	word := &message.Word{Record: p.next.Clone(), Floors: p.Floors, Keepers: map[fleet.MachineID]string{}}
+	word := &message.Word{Record: p.next.Clone(), Floors: p.Floors, Agents: map[fleet.MachineID]string{}}
 	word.DownSince = cmp.Or(p.Cluster.DownSince, p.Outage.Began(p.began(Condition{timer: down})))
-	for _, s := range w.Standbys {
-		word.Keepers[s.Site.Machine] = p.Machines[s.Site.Machine].Agent
+	for _, id := range w.Machines() {
+		word.Agents[id] = p.Machines[id].Agent
 	}
 	p.do(w.Heir.Volume, admission.Down, Step{Machine: w.Voter(w.Heir.Volume).Site.Machine, Word: word})
 	p.conclude("The cluster's will is in effect, and %s may recover it.", w.Heir.Volume)

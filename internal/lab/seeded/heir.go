@@ -190,9 +190,9 @@ func (o *operator) giveVerdict(down []string) {
 }
 
 func (w *world) wordOf(c fleet.Cluster) message.Word {
-	word := message.Word{Record: c, Keepers: map[fleet.MachineID]string{}}
+	word := message.Word{Record: c, Agents: map[fleet.MachineID]string{}}
 	for _, m := range w.machines {
-		word.Keepers[m.ID] = m.Agent
+		word.Agents[m.ID] = m.Agent
 	}
 	return word
 }

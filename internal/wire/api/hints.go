@@ -67,6 +67,7 @@ func whole(f *fields, h *VolumeHint) {
 	numberField(f, 90, &h.CertificateEnds)
 	flagField(f, 91, &h.Found)
 	flagField(f, 120, &h.Busy)
+	textField(f, 130, &h.Tenure)
 }
 
 // MarshalText packs the hints.

@@ -250,7 +250,7 @@ func (s Surveyor) read(ctx context.Context, agent string, f *Finding) (silent bo
 			return false
 		}
 	}
-	t, err := api.Testify.Call(ctx, s.Agents, agent, message.TestifyRequest{VolumeRef: message.VolumeRef{UID: state.Identity.UID, Volume: v}})
+	t, err := api.Survey(ctx, s.Agents, agent, message.VolumeRef{UID: state.Identity.UID, Volume: v})
 	if err == nil && (t.Fault == nil || t.Fault.Reason != fleet.Unchecked) {
 		f.Testimony, f.Copy, f.Mirrors, f.Aside = &t, record, state.Mirrors, state.Aside
 	}

@@ -24,6 +24,7 @@ type hints struct {
 	picture atomic.Pointer[picture]
 	floors  floors
 	judge   *detect.Judge
+	strains strains
 	// archived outlasts the hints that it came in.
 	archived archiveEnds
 	// withExits has the report of each machine on which a member has ever exited, by its ID. They are few.

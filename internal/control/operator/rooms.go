@@ -63,12 +63,15 @@ func (r *rooms) called(call scheduling.Call, err error, doubted bool) {
 	}
 }
 
-// takeReport keeps the machine's bytes, if the report has them.
+// takeReport keeps the machine's bytes and its strain, if the report has them.
 func (o *Operator) takeReport(from fleet.MachineID, report api.Report) api.ReportAck {
 	if r := o.inventory.rooms; report.Room != (room.Machine{}) {
 		r.mu.Lock()
 		r.measured[from] = report.Room
 		r.mu.Unlock()
+	}
+	if report.Measured {
+		o.hints.strains.take(from, report.Strain)
 	}
 	return o.hints.receive(from, report)
 }

@@ -65,6 +65,8 @@ type MemberState struct {
 	Bytes int64 `json:"bytes,omitempty"`
 	// Latency is the longest that it has lately had to wait: for a sync, for the CPU, or to apply an entry.
 	Latency time.Duration `json:"latency,omitempty"`
+	// Sync is how long a sync of its log has lately taken. It is zero if it has made none for two seconds.
+	Sync time.Duration `json:"sync,omitzero"`
 	// Stutters is set if it has lately waited long for the CPU time after time.
 	Stutters bool `json:"stutters,omitempty"`
 	// Laggards are the voters that have for a second acknowledged none of this leader's entries.

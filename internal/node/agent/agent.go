@@ -186,6 +186,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	a.tasks.Go(func() { a.lease.Run(ctx, rpc.NewClient(creds, pki.Agent), func() { a.spreadLease() }) })
 	a.tasks.Go(a.keepTime)
 	a.tasks.Go(a.watchMemory)
+	a.tasks.Go(a.watchStrain)
 	go a.watchDisk() // which may hang
 	a.tasks.Go(a.keepArchiving)
 	a.tasks.Go(a.reviewMirrors)

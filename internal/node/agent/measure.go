@@ -6,6 +6,7 @@ import (
 
 	"requorum/internal/core/room"
 	"requorum/internal/durable"
+	"requorum/internal/node/limits"
 	shared "requorum/internal/wire/beat"
 )
 
@@ -19,6 +20,7 @@ const (
 type gauges struct {
 	disk   atomic.Pointer[room.Disk]
 	memory atomic.Pointer[room.Memory]
+	strain strainGauge
 }
 
 func (g *gauges) read() (m room.Machine) {
@@ -35,6 +37,7 @@ func (g *gauges) read() (m room.Machine) {
 
 func (a *agent) watchDisk() {
 	for again := true; again; again = shared.Next(a.life, measureEvery) {
+		a.gauges.strain.disk.Store(limits.DiskOf(a.Machine.Volumes()))
 		a.gauges.disk.Store(new(durable.DiskOf(a.Machine.Volumes())))
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
+	"requorum/internal/core/strain"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/reporting"
@@ -35,6 +36,8 @@ type operator struct {
 	reports      map[fleet.MachineID]int
 	renewals     int
 	store        message.StoreGrant
+	// strains has every reading that any machine has reported.
+	strains []strain.Reading
 }
 
 func (w *world) newOperator() *operator {
@@ -89,6 +92,9 @@ func (o *operator) report(from fleet.MachineID, r api.Report) api.ReportAck {
 		o.hints = map[fleet.MachineID]reporting.Hints{}
 	}
 	o.reports[from]++
+	if r.Measured {
+		o.strains = append(o.strains, r.Strain)
+	}
 	if r.Full {
 		o.hints[from] = reporting.Hints{}
 	} else if o.hints[from] == nil {

@@ -30,6 +30,7 @@ func (a *agent) report(i int, links *http.Client, calls http.Handler) {
 		a.operators.Meet(known[i], line.Peer())
 		return a.lines.Keep(known[i], line)
 	}
+	sender.Strain = a.gauges.strain.read
 	sender.Sick = func(sick bool) { a.hearOfPlace(i, sick) }
 	sender.Run(a.life)
 }

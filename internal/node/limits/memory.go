@@ -1,4 +1,4 @@
-// Package limits measures the memory that a machine's members share, and gives each a control group of its own where it may.
+// Package limits measures the memory, cores and disk that a machine's members share, and gives each a control group of its own where it may.
 package limits
 
 import (

@@ -91,7 +91,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	s.OutOfDisk, s.CertificateEnds = m.growth.stopped.Load(), m.ending.end(time.Now())
 	m.disk.describe(m.node, &s)
 	s.LeaseBound, s.WantedBound = m.node.bound.State()
-	s.Promise = m.log.Load().promised()
+	s.Promise, s.Sync = m.log.Load().promised(), m.log.Load().syncs.soFar(api.Now()).Typical(api.Now())
 	m.node.port.pauses.describe(&s)
 	own := s.Latency
 	m.pulse.describe(&s)

@@ -37,6 +37,8 @@ type mirroredLog struct {
 	set     *mirrored.Set
 	saved   *notify.Notifier
 	held    heldMarks
+	// syncs times the saves that sync the volume.
+	syncs timedWaits
 	// shutBy is the last entry at the start, if the CORRUPT alarm was up by then.
 	shutBy fleet.Index
 	// hard is the last that Raft gave. installing is a snapshot from the leader, which counts only with
@@ -144,6 +146,10 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 		saveEverywhere = l.set.Save
 	}
 	err = saveEverywhere(save, func() error {
+		if len(entries) > 0 {
+			l.syncs.begin()
+			defer l.syncs.end()
+		}
 		if err := awaitDisk(func() error { return l.Storage.Save(hard, entries) }); err != nil || save.Config == nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/room"
+	"requorum/internal/core/strain"
 	"requorum/internal/core/warden"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -79,6 +80,9 @@ type Report struct {
 	// Room is the machine's disk and memory, or zero if they are as last reported. Only a line carries it: an
 	// operator of release 0.1 would refuse a call that had it.
 	Room room.Machine `json:"-"`
+	// Strain is how hard the machine is pressed, if Measured is set. That is only when it is news, and only on a line.
+	Strain   strain.Reading `json:"-"`
+	Measured bool           `json:"-"`
 }
 
 // ReportAck answers a report. On a line, few are answered.

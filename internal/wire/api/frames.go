@@ -50,16 +50,22 @@ func (w *ReportWriter) Frame(r Report) []byte {
 		}
 		w.frame.add(hintField, w.hint.data)
 	}
-	r.roomFields(&w.frame)
+	r.machineFields(&w.frame)
 	return w.frame.data
 }
 
-// roomFields follow the hints.
-func (r *Report) roomFields(f *fields) {
+// machineFields follow the hints.
+func (r *Report) machineFields(f *fields) {
 	numberField(f, 10, &r.Room.Disk.Size)
 	numberField(f, 11, &r.Room.Disk.Free)
 	numberField(f, 12, &r.Room.Memory.Size)
 	numberField(f, 13, &r.Room.Memory.Free)
+	flagField(f, 14, &r.Measured)
+	numberField(f, 15, &r.Strain.Sync)
+	numberField(f, 16, &r.Strain.Delay)
+	numberField(f, 17, &r.Strain.Withheld)
+	numberField(f, 18, &r.Strain.CPU)
+	numberField(f, 19, &r.Strain.Disk)
 }
 
 // ReportReader reads the frames of one line, in order.
@@ -89,7 +95,7 @@ func (f *ReportReader) Read(data []byte, room VolumeHints) (r Report, _ error) {
 	if r.Full {
 		f.numbered = slices.Clone(f.numbered) // without the room that growing left
 	}
-	r.roomFields(&frame)
+	r.machineFields(&frame)
 	return r, frame.end()
 }
 

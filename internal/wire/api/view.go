@@ -7,6 +7,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/room"
+	"requorum/internal/core/strain"
 )
 
 // Overview is one operator's view of the whole fleet.
@@ -41,6 +42,8 @@ type MachineView struct {
 	Capacity int             `json:"capacity"`
 	// Room is its disk and memory, as last reported.
 	Room room.Machine `json:"room,omitzero"`
+	// Strain is how hard it is pressed, as last reported.
+	Strain strain.Reading `json:"strain,omitzero"`
 	// Age is that of its last report. Silent is set if it answers no direct request either.
 	Age    time.Duration `json:"age"`
 	Silent bool          `json:"silent,omitempty"`

@@ -16,6 +16,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/room"
+	"requorum/internal/core/strain"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -47,6 +48,8 @@ type Sender struct {
 	Sick func(bool)
 	// Room, if set, returns the machine's disk and memory.
 	Room func() room.Machine
+	// Strain, if set, returns how hard the machine is pressed.
+	Strain func() strain.Reading
 	// Answered, if set, is given each answer that comes by a line, with the operator's name.
 	Answered func(fleet.OperatorID, api.ReportAck)
 	// Sent, if set, is called for each report.
@@ -55,8 +58,9 @@ type Sender struct {
 	// patience is how long the next handshake may take, if the last took too long.
 	patience time.Duration
 	// known is what the operator has been sent, or nil if it needs everything.
-	known     Hints
-	knownRoom room.Machine
+	known       Hints
+	knownRoom   room.Machine
+	knownStrain strain.Reading
 	// stamp is from its last acknowledgement, which came at stamped.
 	stamp   int64
 	stamped time.Time
@@ -105,6 +109,11 @@ func (s *Sender) next(now Hints) api.Report {
 	if s.Room != nil && (report.Full || s.Room() != s.knownRoom) {
 		s.knownRoom = s.Room()
 		report.Room = s.knownRoom
+	}
+	if s.Strain != nil {
+		if reading := s.Strain(); report.Full || reading.Differs(s.knownStrain) {
+			s.knownStrain, report.Strain, report.Measured = reading, reading, true
+		}
 	}
 	if s.Sent != nil {
 		s.Sent()

@@ -143,6 +143,16 @@ components:
         retention: {type: string, examples: [720h]}
         watchProgress: {type: string, examples: [5s]}
         logLevel: {type: string, enum: [debug, info, warn, error]}
+        limits: {$ref: "#/components/schemas/Limits"}
+    Limits:
+      type: object
+      description: What the cluster's clients may take. A field that is left out takes its default.
+      additionalProperties: false
+      properties:
+        writesPerSecond: {type: integer, description: For the whole cluster.}
+        bytesPerSecond: {type: string, examples: [10MiB], description: For the whole cluster.}
+        connections: {type: integer, description: For each member.}
+        watches: {type: integer, description: For each member.}
     Status:
       type: object
       required: [state, generation, voters, bytes]

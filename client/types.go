@@ -20,6 +20,17 @@ type Spec struct {
 	Retention     string `json:"retention,omitempty"`
 	WatchProgress string `json:"watchProgress,omitempty"`
 	LogLevel      string `json:"logLevel,omitempty"`
+	Limits        Limits `json:"limits,omitzero"`
+}
+
+// Limits bound what a cluster's clients may take. A zero field means the default.
+type Limits struct {
+	// WritesPerSecond and BytesPerSecond are for the whole cluster. The latter is a size, such as 10MiB.
+	WritesPerSecond int64  `json:"writesPerSecond,omitempty"`
+	BytesPerSecond  string `json:"bytesPerSecond,omitempty"`
+	// Connections and Watches are for each member.
+	Connections int64 `json:"connections,omitempty"`
+	Watches     int64 `json:"watches,omitempty"`
 }
 
 // Cluster is one etcd cluster of the fleet.

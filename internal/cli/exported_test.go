@@ -26,6 +26,10 @@ func anySpec(r *rand.Rand) fleet.Spec {
 	return fleet.Spec{
 		Name: fleet.ClusterName(word()), Members: 3 + 2*r.IntN(2), Priority: int(between(-1e7, 1e7)), Retention: span(time.Second, 365*24*time.Hour),
 		Layout: []string{word(), word(), word()}, Labels: fleet.Labels{label(): label(), label(): ""},
+		Limits: fleet.Limits{
+			WritesPerSecond: between(1, fleet.MaxWritesPerSecond), BytesPerSecond: between(fleet.MinBytesPerSecond, fleet.MaxBytesPerSecond),
+			Connections: between(1, fleet.MaxConnections), Watches: between(1, fleet.MaxWatches),
+		},
 		Tuning: fleet.Tuning{
 			QuotaBytes: between(1<<20, 128<<30), RequestBytes: between(64<<10, fleet.MaxRequestBytes), TxnOps: between(1, fleet.MaxTxnOps),
 			Compaction: span(time.Second, 365*24*time.Hour), WatchProgress: span(100*time.Millisecond, time.Hour),

@@ -62,6 +62,17 @@ spec:
                   pattern: '^([0-9]{1,6}(ms|s|m|h))+$'
                   description: How often an idle watch that asks for it is told the revision. The default is 10m.
                 logLevel: {type: string, enum: [debug, info, warn, error]}
+                limits:
+                  type: object
+                  description: What the cluster's clients may take. A change restarts no member.
+                  properties:
+                    writesPerSecond: {type: integer, minimum: 1, maximum: 1000000, description: The most writes that the whole cluster takes. By default there is no limit.}
+                    bytesPerSecond:
+                      type: string
+                      pattern: '^[0-9]{1,12}(\.[0-9]{1,3})?(Ki|Mi|Gi|k|M|G)?$'
+                      description: The most bytes of writes that the whole cluster takes, from 1Ki to 10Gi. By default there is no limit.
+                    connections: {type: integer, minimum: 1, maximum: 1000000, description: The most connections that each member keeps. The default is 30000.}
+                    watches: {type: integer, minimum: 1, maximum: 10000000, description: The most watches that each member keeps. The default is 500000.}
                 layout: {type: array, maxItems: 5, items: {type: string}, description: A zone or node for each first member. By default they are spread.}
                 mirror: {type: string, enum: [exposed, all, none]}
                 deletionPolicy:

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 
 	"requorum/internal/core/fleet"
@@ -12,7 +13,7 @@ import (
 // CheckAdoptee refuses a spec that is wrong, that has a lost cluster's name, or that the fleet has no room for with a database of that size.
 func (s *Server) CheckAdoptee(ctx context.Context, spec fleet.Spec, bytes int64) error {
 	had, own := s.Store.Peek(spec.Name)
-	if err := checkSpec(spec, had.Spec); err != nil {
+	if err := cmp.Or(checkSpec(spec, had.Spec), checkVersion(s.Store.FleetVersion(), spec)); err != nil {
 		return err
 	}
 	// Its old etcd may have started again with no keys, and the lost data would pass for an earlier cluster's.

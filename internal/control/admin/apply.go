@@ -31,6 +31,9 @@ func (s *Server) apply(ctx context.Context, req api.ApplyRequest) (api.Applied, 
 	if err != nil {
 		return api.Applied{}, err
 	}
+	if err := checkVersion(s.Store.FleetVersion(), req.Specs...); err != nil {
+		return api.Applied{}, err
+	}
 	if err := s.Store.CheckVacant(ctx, applied.Created); err != nil {
 		return api.Applied{}, err
 	}
@@ -143,7 +146,7 @@ func adopt(c *fleet.Cluster, spec fleet.Spec) (changed bool, err error) {
 	}
 	changed = len(changes(c.Spec, spec)) > 0
 	c.Spec.Members, c.Spec.Priority, c.Spec.Tuning, c.Spec.Mirror = spec.Members, spec.Priority, spec.Tuning, spec.Mirror
-	c.Spec.Retention, c.Spec.Labels = spec.Retention, spec.Labels
+	c.Spec.Retention, c.Spec.Labels, c.Spec.Limits = spec.Retention, spec.Labels, spec.Limits
 	return changed, nil
 }
 
@@ -204,6 +207,16 @@ func checkSpec(spec, had fleet.Spec) error {
 		return fleet.Refuse(fleet.Invalid, "%q has the log level %.20q, which is not one of %v", spec.Name, spec.Tuning.LogLevel, fleet.LogLevels)
 	}
 	return cmp.Or(checkMirror(spec.Mirror), spec.Labels.Check(), api.CheckName(spec.Name))
+}
+
+// checkVersion refuses what a member of the fleet's oldest release could not obey.
+func checkVersion(v fleet.Version, specs ...fleet.Spec) error {
+	for _, spec := range specs {
+		if spec.Limits != (fleet.Limits{}) && v < fleet.Version02 {
+			return fleet.Refuse(fleet.Invalid, "%q has limits, which release 0.1 can't obey. Run `requorum upgrade finish` first", spec.Name)
+		}
+	}
+	return nil
 }
 
 // layOut seats the new clusters, if any has a layout. It refuses a place that the fleet does not have,

@@ -30,6 +30,10 @@ func changes(was, is fleet.Spec) (all []api.FieldChange) {
 	field("maxTxnOps", was.Tuning.TxnOps, is.Tuning.TxnOps)
 	field("watchProgress", was.Tuning.WatchProgress, is.Tuning.WatchProgress)
 	field("logLevel", cmp.Or(was.Tuning.LogLevel, "error"), cmp.Or(is.Tuning.LogLevel, "error"))
+	field("limits.writesPerSecond", count(was.Limits.WritesPerSecond), count(is.Limits.WritesPerSecond))
+	field("limits.bytesPerSecond", quota(was.Limits.BytesPerSecond), quota(is.Limits.BytesPerSecond))
+	field("limits.connections", count(was.Limits.Connections), count(is.Limits.Connections))
+	field("limits.watches", count(was.Limits.Watches), count(is.Limits.Watches))
 	field("mirror", cmp.Or(was.Mirror, "the fleet's"), cmp.Or(is.Mirror, "the fleet's"))
 	return all
 }
@@ -71,6 +75,15 @@ func (q quota) String() string {
 		return "the default"
 	}
 	return humanize.IBytes(uint64(q))
+}
+
+type count int64
+
+func (n count) String() string {
+	if n == 0 {
+		return "the default"
+	}
+	return humanize.Comma(int64(n))
 }
 
 // relaidOut reports whether a spec asks an existing cluster for another layout, which moves no member.

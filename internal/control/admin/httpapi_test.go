@@ -32,7 +32,7 @@ func TestTheOpenAPIFileHasEveryRouteAndField(t *testing.T) {
 	require.ElementsMatch(t, slices.Collect(maps.Keys(new(Server).routes())), described)
 
 	types := []any{
-		client.Spec{}, client.Status{}, client.Cluster{}, client.ClusterList{}, client.CertificateRequest{}, client.Certificate{},
+		client.Spec{}, client.Limits{}, client.Status{}, client.Cluster{}, client.ClusterList{}, client.CertificateRequest{}, client.Certificate{},
 		client.Event{}, client.EventList{}, client.Ticket{}, client.Error{}, client.Upgrade{}, client.Part{}, client.FinishRequest{},
 	}
 	require.Len(t, file.Components.Schemas, len(types))

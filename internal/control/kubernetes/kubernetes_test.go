@@ -143,6 +143,9 @@ func TestASpecHasAFleetFilesTuningAndItsLimits(t *testing.T) {
 	spec, err := read(`{"quota": "8Gi", "compaction": "5m", "maxRequest": "1.5Mi", "maxTxnOps": 500, "watchProgress": "500ms", "logLevel": "warn"}`)
 	require.NoError(t, err)
 	require.Equal(t, fleet.Tuning{QuotaBytes: 8 << 30, Compaction: 5 * time.Minute, RequestBytes: 3 << 19, TxnOps: 500, WatchProgress: time.Second / 2, LogLevel: "warn"}, spec.Tuning)
+	spec, err = read(`{"limits": {"writesPerSecond": 1, "bytesPerSecond": "2Mi", "connections": 3, "watches": 4}}`)
+	require.NoError(t, err)
+	require.Equal(t, fleet.Limits{WritesPerSecond: 1, BytesPerSecond: 2 << 20, Connections: 3, Watches: 4}, spec.Limits)
 	for field, value := range map[string]string{"quota": "129Gi", "compaction": "0s", "maxRequest": "1Ki", "watchProgress": "2h"} {
 		_, err := read(`{"` + field + `": "` + value + `"}`)
 		require.ErrorContains(t, err, field+" must be from")

@@ -52,10 +52,19 @@ type ClusterSpec struct {
 	WatchProgress  string             `json:"watchProgress,omitempty"`
 	Retention      string             `json:"retention,omitempty"`
 	LogLevel       string             `json:"logLevel,omitempty"`
+	Limits         LimitsSpec         `json:"limits,omitzero"`
 	Layout         []string           `json:"layout,omitempty"`
 	Mirror         string             `json:"mirror,omitempty"`
 	DeletionPolicy string             `json:"deletionPolicy,omitempty"`
 	Adopt          *AdoptSpec         `json:"adopt,omitempty"`
+}
+
+// LimitsSpec is as in a fleet file.
+type LimitsSpec struct {
+	WritesPerSecond int64              `json:"writesPerSecond,omitempty"`
+	BytesPerSecond  *resource.Quantity `json:"bytesPerSecond,omitempty"`
+	Connections     int64              `json:"connections,omitempty"`
+	Watches         int64              `json:"watches,omitempty"`
 }
 
 // ClusterStatus changes only when there is news.
@@ -80,7 +89,9 @@ type ClusterStatus struct {
 func (c *EtcdCluster) fleetSpec(name fleet.ClusterName) (fleet.Spec, error) {
 	s := fleet.Spec{Name: name, Members: c.Spec.Members, Priority: c.Spec.Priority, Labels: c.Spec.Labels, Layout: c.Spec.Layout, Mirror: fleet.MirrorPolicy(c.Spec.Mirror)}
 	s.Tuning.TxnOps, s.Tuning.LogLevel = c.Spec.MaxTxnOps, c.Spec.LogLevel
+	s.Limits = fleet.Limits{WritesPerSecond: c.Spec.Limits.WritesPerSecond, Connections: c.Spec.Limits.Connections, Watches: c.Spec.Limits.Watches}
 	err := cmp.Or(
+		readSize(&s.Limits.BytesPerSecond, "limits.bytesPerSecond", c.Spec.Limits.BytesPerSecond, "1Ki", "10Gi"),
 		readSize(&s.Tuning.QuotaBytes, "quota", c.Spec.Quota, "1Mi", "128Gi"), readSize(&s.Tuning.RequestBytes, "maxRequest", c.Spec.MaxRequest, "64Ki", "10Mi"),
 		readTime(&s.Tuning.Compaction, "compaction", c.Spec.Compaction, time.Second, 8760*time.Hour),
 		readTime(&s.Retention, "retention", c.Spec.Retention, time.Second, 365*24*time.Hour),

@@ -14,6 +14,7 @@ type Spec struct {
 	// Layout has a zone, rack or machine for each first member.
 	Layout []string `json:"layout,omitempty"`
 	Tuning Tuning   `json:"tuning,omitzero"`
+	Limits Limits   `json:"limits,omitzero"`
 	// Mirror, if set, replaces the fleet's policy.
 	Mirror MirrorPolicy `json:"mirror,omitempty"`
 	// Retention, if set, is how far back it can be restored, in place of the fleet's count of backups.

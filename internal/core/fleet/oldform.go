@@ -37,8 +37,9 @@ func (c Cluster) oldForm() Cluster {
 	for i := range c.Outages {
 		c.Outages[i].StartUnknown = false
 	}
-	c.Will = nil    // none is made until the version is raised
-	c.Partial = nil // no such deletion is accepted until the version is raised
+	c.Spec.Limits = Limits{} // none are accepted until the version is raised
+	c.Will = nil             // none is made until the version is raised
+	c.Partial = nil          // no such deletion is accepted until the version is raised
 	if c.LastWritesOwed {
 		c.LastWritesOwed, c.Baseless = false, owedIn01
 	}

@@ -112,6 +112,7 @@ type Permit struct {
 	Floor    fleet.Floor  `json:"floor"`
 	Promised Promised     `json:"promised,omitzero"`
 	Tuning   fleet.Tuning `json:"tuning,omitzero"`
+	Limits   fleet.Limits `json:"limits,omitzero"`
 	// Mirrors are merged with the agent's own and the manifest's.
 	Mirrors fleet.MirrorNotes `json:"mirrors,omitzero"`
 	// Unopened spares a request for a lease that would be refused.

@@ -61,7 +61,8 @@ type VolumeHint struct {
 	Latency time.Duration `json:"latency,omitempty"`
 	Lagging bool          `json:"lagging,omitempty"`
 	Tuning  fleet.Tuning  `json:"tuning,omitzero"`
-	// CertificateEnds and LeaseBound are as in MemberState.
+	// Limits, CertificateEnds and LeaseBound are as in MemberState.
+	Limits          fleet.Limits  `json:"limits,omitzero"`
 	CertificateEnds Stamp         `json:"certificateEnds,omitzero"`
 	LeaseBound      time.Duration `json:"leaseBound,omitzero"`
 }

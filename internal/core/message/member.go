@@ -49,6 +49,8 @@ type MemberState struct {
 	Quiet time.Duration `json:"quiet,omitempty"`
 	// Calls counts the tenant's calls that it has yet to answer.
 	Calls int `json:"calls,omitempty"`
+	// Limits are those that it holds its clients to.
+	Limits fleet.Limits `json:"limits,omitzero"`
 	// Frozen is set from a freeze until it is carried into another generation.
 	Frozen bool `json:"frozen,omitempty"`
 	// Mirrors is known before etcd runs.
@@ -100,6 +102,12 @@ func (s MemberState) Age(now fleet.Uptime) time.Duration {
 type ProposeRequest struct {
 	Identity fleet.Identity `json:"identity"`
 	Proposal fleet.Proposal `json:"proposal"`
+}
+
+// LimitRequest gives a member its cluster's limits.
+type LimitRequest struct {
+	Identity fleet.Identity `json:"identity"`
+	Limits   fleet.Limits   `json:"limits"`
 }
 
 // HandOverRequest names the leader and its successor.

@@ -94,8 +94,9 @@ type Step struct {
 	CompareOld *CompareOldRequest
 	// RaiseAlarm and ClearAlarm are about etcd's CORRUPT alarm, and go to the member on Volume.
 	RaiseAlarm, ClearAlarm *fleet.Identity
-	// Defragment goes there too.
+	// Defragment and Limit go there too.
 	Defragment *fleet.Identity
+	Limit      *message.LimitRequest
 	// StoreLastWrites names a deleted cluster's sealed volume. The operator notes on the record that it is done.
 	StoreLastWrites *fleet.Identity
 	// Propose and HandOver go to the member on Volume, which leads.
@@ -146,6 +147,8 @@ func (s Step) Kind() string {
 		return "clear-alarm"
 	case s.Defragment != nil:
 		return "defragment"
+	case s.Limit != nil:
+		return "limit"
 	case s.StoreLastWrites != nil:
 		return "store the last writes of"
 	case s.Compare != nil:

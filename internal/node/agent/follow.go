@@ -72,6 +72,9 @@ func (a *agent) hear(s *slot, p *process, state message.MemberState) {
 	before, old := a.hint(s), p.state
 	p.late = p.overdue()
 	p.state, p.heard = state, time.Now()
+	if state.Booted && s.proc == p && s.watch != nil { // an operator may have changed them, and a restart must keep that
+		s.watch.Limits = state.Limits
+	}
 	a.retell(p)
 	if state.Booted {
 		a.expectWord(p)

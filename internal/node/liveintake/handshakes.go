@@ -110,7 +110,12 @@ type handshake struct {
 }
 
 // Handshake runs a TLS handshake on the connection, which computes only in its turn. The client has so long for its own part.
+// It is refused if the member has all the connections that it may.
 func (c *Conn) Handshake(timeout time.Duration, run func() error) error {
+	if l := c.port.limiter; l.connections.held.Load() >= l.Limits().MostConnections() {
+		l.connections.refused.Add(1)
+		return errTooManyConnections
+	}
 	c.handshake = &handshake{deadline: time.Now().Add(timeout)}
 	defer func() {
 		c.giveTurn()
@@ -119,7 +124,10 @@ func (c *Conn) Handshake(timeout time.Duration, run func() error) error {
 	if err := c.SetDeadline(c.handshake.deadline); err != nil {
 		return err
 	}
-	return run()
+	if err := run(); err != nil {
+		return err
+	}
+	return c.count()
 }
 
 func (c *Conn) giveTurn() {

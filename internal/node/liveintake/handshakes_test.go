@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
 )
 
 const soon = time.Minute
@@ -27,7 +29,7 @@ func hello(t *testing.T, l net.Listener) (client net.Conn, server *Conn) {
 }
 
 func TestHandshakesComputeAFewAtATimeAndNotForClientsThatHaveLeft(t *testing.T) {
-	p, err := New(1 << 20)
+	p, err := New(1<<20, NewLimiter(fleet.Limits{}))
 	require.NoError(t, err)
 	raw, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -52,3 +52,20 @@ func (p *Port) Collect(to chan<- prometheus.Metric) {
 	gauge(waitingMetric, int64(p.handshakes.waiting()), "handshakes")
 	counter(refusedMetric, p.handshakes.refused.Load(), "handshakes", reasons[intake.Late])
 }
+
+var (
+	heldMetric    = prometheus.NewDesc("requorum_member_open", "Connections, streams or watches that count toward a limit.", []string{"limit"}, nil)
+	limitedMetric = prometheus.NewDesc("requorum_member_limited_total", "Writes, connections, streams or watches that were refused for a limit.", []string{"limit"}, nil)
+)
+
+// Describe makes a limiter a prometheus.Collector.
+func (l *Limiter) Describe(to chan<- *prometheus.Desc) { prometheus.DescribeByCollect(l, to) }
+
+// Collect makes a limiter a prometheus.Collector.
+func (l *Limiter) Collect(to chan<- prometheus.Metric) {
+	for name, c := range map[string]*count{"connections": &l.connections, "watches": &l.watches, "streams": &l.streams, "renewals": &l.renewals} {
+		to <- prometheus.MustNewConstMetric(heldMetric, prometheus.GaugeValue, float64(c.held.Load()), name)
+		to <- prometheus.MustNewConstMetric(limitedMetric, prometheus.CounterValue, float64(c.refused.Load()), name)
+	}
+	to <- prometheus.MustNewConstMetric(limitedMetric, prometheus.CounterValue, float64(l.refusedWrites.Load()), "writes")
+}

@@ -26,6 +26,7 @@ var queueNames = [queues]string{"writes", "reads", "bodies"}
 type Port struct {
 	queues     [queues]queue
 	handshakes *handshakes
+	limiter    *Limiter
 	// largest is the size of the largest request that the member reads.
 	largest int64
 	// received counts the bytes that all clients have sent.
@@ -33,10 +34,10 @@ type Port struct {
 }
 
 // New returns a port for requests of up to so many bytes. It lasts as long as the process.
-func New(largest int64) (*Port, error) {
+func New(largest int64, limiter *Limiter) (*Port, error) {
 	holdCalls()
 	turns, err := newHandshakes()
-	p := &Port{handshakes: turns, largest: largest}
+	p := &Port{handshakes: turns, largest: largest, limiter: limiter}
 	for i := range p.queues {
 		p.queues[i].received = &p.received
 	}
@@ -79,6 +80,8 @@ type Conn struct {
 	clients [queues]intake.Client
 	// handshake is set only during Handshake, whose goroutine is then the only reader.
 	handshake *handshake
+	// counted is set while the connection counts toward the limit, and closed once it must not begin to.
+	counted, closed atomic.Bool
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
@@ -93,7 +96,26 @@ func (c *Conn) Read(p []byte) (int, error) {
 // Close may be called more than once.
 func (c *Conn) Close() error {
 	defer c.release()
+	c.closed.Store(true)
+	c.uncount()
 	return c.Conn.Close()
+}
+
+// count is called after the handshake, so that nobody but the tenant can use up the tenant's connections.
+func (c *Conn) count() error {
+	if l := c.port.limiter; !l.connections.take(1, l.Limits().MostConnections()) {
+		return errTooManyConnections
+	}
+	if c.counted.Store(true); c.closed.Load() {
+		c.uncount()
+	}
+	return nil
+}
+
+func (c *Conn) uncount() {
+	if c.counted.Swap(false) {
+		c.port.limiter.connections.held.Add(-1)
+	}
 }
 
 // client returns the connection's part of a queue. A connection that has been closed is nil, and its calls each stand alone.

@@ -108,6 +108,11 @@ func (m *member) openClientPort(ctx context.Context, l net.Listener) (*clientSer
 
 func (m *member) newGRPCServer(clients *clientListener, creds credentials.TransportCredentials) *grpc.Server {
 	stream := func(srv any, s grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		closed, err := m.node.limiter.OpenStream(info.FullMethod)
+		if err != nil {
+			return err
+		}
+		defer closed()
 		ctx, end := context.WithCancel(s.Context())
 		defer end()
 		s = m.intake.Stream(ctx, s, info.FullMethod, clients.callerOf(ctx))
@@ -124,7 +129,9 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 			if conn := clients.from(from.Addr.String()); conn != nil {
 				s = &proxyWatches{ServerStream: s, conn: conn}
 			}
-			watches := newPartingWatches(s)
+			counted := m.node.limiter.Watches(s)
+			defer counted.Close()
+			watches := newPartingWatches(counted)
 			defer m.moveOn(s.Context(), watches)
 			defer context.AfterFunc(leaving, func() {
 				watches.part(ctx, m.compactedTo)
@@ -141,7 +148,7 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 		if info.FullMethod == pb.Lease_LeaseKeepAlive_FullMethodName {
 			s, handler = m.leases.Renewals(s, handler)
 		}
-		err := m.gate.Stream(srv, s, info, m.logins.Stream(handler))
+		err = m.gate.Stream(srv, s, info, m.logins.Stream(handler))
 		if ctx.Err() != nil && leaving.Err() != nil {
 			return errLeaving
 		}

@@ -31,6 +31,8 @@ type Config struct {
 	// Promises is the file, off the volume, in which it notes its last promise.
 	Promises string
 	Tuning   fleet.Tuning
+	// Limits are its first. An operator may give it others while it runs.
+	Limits fleet.Limits
 	// Mirrored is the entry of its floor, which each of its mirrors has held.
 	Mirrored fleet.Index
 	// Revoked are those that its agent could not add to the file in Credentials, one to a line.
@@ -45,7 +47,7 @@ const maxRevokedBytes = 64 << 10
 
 // Args returns the arguments of the member's process, after the name of the binary.
 func (c Config) Args() []string {
-	return []string{
+	args := []string{
 		"member", "--volume", c.Volume,
 		"--uid", string(c.Identity.UID), "--name", string(c.Identity.Volume),
 		"--id", strconv.FormatUint(uint64(c.Identity.Member), 10), "--starts", strconv.FormatUint(uint64(c.Starts), 10),
@@ -56,6 +58,11 @@ func (c Config) Args() []string {
 		"--request-bytes", strconv.FormatInt(c.Tuning.RequestBytes, 10), "--txn-ops", strconv.FormatInt(c.Tuning.TxnOps, 10),
 		"--watch-progress", c.Tuning.WatchProgress.String(), "--log-level", c.Tuning.LogLevel,
 	}
+	if l := c.Limits; l != (fleet.Limits{}) { // no cluster has any while release 0.1, which lacks these flags, may run
+		args = append(args, "--writes-per-second", strconv.FormatInt(l.WritesPerSecond, 10), "--bytes-per-second", strconv.FormatInt(l.BytesPerSecond, 10),
+			"--connections", strconv.FormatInt(l.Connections, 10), "--watches", strconv.FormatInt(l.Watches, 10))
+	}
+	return args
 }
 
 // Env returns what to add to the environment of the member's process.
@@ -92,5 +99,9 @@ func (c *Config) Bind(f *pflag.FlagSet) {
 	f.Int64Var(&c.Tuning.TxnOps, "txn-ops", 0, "the most operations in a transaction (default 128)")
 	f.DurationVar(&c.Tuning.WatchProgress, "watch-progress", 0, "how often an idle watch that asks is told the revision (default 10m)")
 	f.StringVar(&c.Tuning.LogLevel, "log-level", "", "etcd's: debug, info, warn or error (default error)")
+	f.Int64Var(&c.Limits.WritesPerSecond, "writes-per-second", 0, "the most writes that the cluster takes (default: no limit)")
+	f.Int64Var(&c.Limits.BytesPerSecond, "bytes-per-second", 0, "the most bytes of writes that the cluster takes (default: no limit)")
+	f.Int64Var(&c.Limits.Connections, "connections", 0, "the most connections of clients (default 30,000)")
+	f.Int64Var(&c.Limits.Watches, "watches", 0, "the most watches (default 500,000)")
 	f.DurationVar(&c.Tuning.Compaction, "compaction", 0, "how long history is kept (default: until the tenant compacts it)")
 }

@@ -197,6 +197,7 @@ func open(c Config) (*member, error) {
 	m.manifest.Store(&manifest)
 	m.others = peering.Others{Client: rpc.NewClient(creds, pki.Member), Self: m.node.identity, Membership: m.node.membership}
 	m.node.self.Store(&c.Identity)
+	m.node.limiter = liveintake.NewLimiter(c.Limits)
 	return m, nil
 }
 
@@ -210,10 +211,10 @@ func (m *member) boot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if m.intake, err = liveintake.New(int64(config.MaxRequestBytesWithOverhead())); err != nil {
+	if m.intake, err = liveintake.New(int64(config.MaxRequestBytesWithOverhead()), m.node.limiter); err != nil {
 		return err
 	}
-	prometheus.MustRegister(m.intake)
+	prometheus.MustRegister(m.intake, m.node.limiter)
 	if err := etcddir.DropLeftovers(m.dataDir()); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"requorum/internal/core/gate"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/keystore"
+	"requorum/internal/node/liveintake"
 	"requorum/internal/node/member/leases"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/member/relay"
@@ -42,6 +43,7 @@ type node struct {
 	bound     leases.Bound
 	copy      relay.Copy
 	alarmAges alarmAges
+	limiter   *liveintake.Limiter
 	// voter stays false until the server is set, so the gate asks nothing else before then.
 	voter atomic.Bool
 	// rejoined is as in gate.View.

@@ -93,6 +93,9 @@ func (n *node) start(mirrors *mirrored.Set) {
 		}
 		n.port.long.end(time.Now)
 		n.alarmAges.applied(r.Alarm)
+		if n.compared.Load() { // until then it may be replaying old entries
+			n.limiter.Applied(r)
+		}
 		n.bound.Applied(r, n.sums.Backend(), lessor)
 	})
 	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft, rpc.DialForSnapshot)

@@ -18,7 +18,7 @@ import (
 // On the way in, a write then passes these steps in order:
 //
 //  1. relay.Copy.Unary sends it to the old cluster instead, while this one is the copy of an adoption.
-//  2. boundReplies limits the memory that its reply may take (replies.go).
+//  2. liveintake.Limiter refuses it if the cluster is over its limits, and boundReplies limits the memory that its reply may take (replies.go).
 //  3. The gate refuses it unless this member's generation is open, and its lease lasts (livegate.Gate.Unary).
 //  4. sureOfOutcome starts to note any proposal of it that gets lost (twice.go).
 //  5. logins.Logins.Unary finds its user, and the checks of withLogin may refuse it.
@@ -37,7 +37,7 @@ import (
 
 // callPath is all that stands between a client's single call and etcd.
 func (m *member) callPath(clients *clientListener) grpc.UnaryServerInterceptor {
-	return m.node.copy.Unary(m.boundReplies(clients, m.unary))
+	return m.node.copy.Unary(m.node.limiter.Unary(m.boundReplies(clients, m.unary)))
 }
 
 // unary takes a call through the gate, with the steps that its kind needs.

@@ -68,6 +68,10 @@ func whole(f *fields, h *VolumeHint) {
 	flagField(f, 91, &h.Found)
 	flagField(f, 120, &h.Busy)
 	textField(f, 130, &h.Tenure)
+	numberField(f, 150, &h.Limits.WritesPerSecond)
+	numberField(f, 151, &h.Limits.BytesPerSecond)
+	numberField(f, 152, &h.Limits.Connections)
+	numberField(f, 153, &h.Limits.Watches)
 }
 
 // MarshalText packs the hints.

@@ -77,6 +77,10 @@ func limited(s, had fleet.Spec) (fleet.Spec, *fleet.Refusal) {
 		limit("compaction", &t.Compaction, was.Compaction, leastKept, mostKept, time.Duration.String),
 		limit("retention", &s.Retention, had.Retention, leastKept, mostKept, time.Duration.String),
 		limit("watchProgress", &t.WatchProgress, was.WatchProgress, leastProgress, mostProgress, time.Duration.String),
+		limit("limits.writesPerSecond", &s.Limits.WritesPerSecond, had.Limits.WritesPerSecond, 1, fleet.MaxWritesPerSecond, humanize.Comma),
+		limit("limits.bytesPerSecond", &s.Limits.BytesPerSecond, had.Limits.BytesPerSecond, fleet.MinBytesPerSecond, fleet.MaxBytesPerSecond, size),
+		limit("limits.connections", &s.Limits.Connections, had.Limits.Connections, 1, fleet.MaxConnections, humanize.Comma),
+		limit("limits.watches", &s.Limits.Watches, had.Limits.Watches, 1, fleet.MaxWatches, humanize.Comma),
 	)
 	return s, err
 }

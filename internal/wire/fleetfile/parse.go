@@ -142,6 +142,16 @@ func (v Value) mirror() fleet.MirrorPolicy {
 	return fleet.MirrorPolicy(v.OneOf(string(fleet.MirrorExposed), string(fleet.MirrorAll), string(fleet.MirrorNone)))
 }
 
+func (v Value) limits() (l fleet.Limits) {
+	v.Mapping(Fields{
+		"writesPerSecond": func(v Value) { l.WritesPerSecond = int64(v.Integer(1, fleet.MaxWritesPerSecond)) },
+		"bytesPerSecond":  func(v Value) { l.BytesPerSecond = v.Size(fleet.MinBytesPerSecond, fleet.MaxBytesPerSecond) },
+		"connections":     func(v Value) { l.Connections = int64(v.Integer(1, fleet.MaxConnections)) },
+		"watches":         func(v Value) { l.Watches = int64(v.Integer(1, fleet.MaxWatches)) },
+	})
+	return l
+}
+
 func (w *World) read(v Value) {
 	v.Mapping(Fields{
 		"preset":         func(v Value) { w.Preset = v.OneOf(Instant, Reference) },
@@ -230,6 +240,7 @@ func readEntryWith(v Value, name fleet.ClusterName, fields Fields) entry {
 		"maxTxnOps":     func(v Value) { e.spec.Tuning.TxnOps = int64(v.Integer(1, fleet.MaxTxnOps)) },
 		"watchProgress": func(v Value) { e.spec.Tuning.WatchProgress = v.Duration(leastProgress, mostProgress) },
 		"logLevel":      func(v Value) { e.spec.Tuning.LogLevel = v.OneOf(fleet.LogLevels...) },
+		"limits":        func(v Value) { e.spec.Limits = v.limits() },
 		"retention":     func(v Value) { e.spec.Retention = v.Duration(leastKept, mostKept) },
 		"compaction":    func(v Value) { e.spec.Tuning.Compaction = v.AnyCaseDuration(leastKept, mostKept) },
 	})

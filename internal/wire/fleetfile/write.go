@@ -15,11 +15,12 @@ func Written(s fleet.Spec) client.Spec {
 		s.Layout = nil
 	}
 	s = Nearest(s)
-	t := s.Tuning
+	t, l := s.Tuning, s.Limits
 	return client.Spec{
 		Members: s.Members, Priority: s.Priority, Labels: s.Labels, Layout: s.Layout, Mirror: string(s.Mirror),
 		Quota: writtenSize(t.QuotaBytes), MaxRequest: writtenSize(t.RequestBytes), MaxTxnOps: t.TxnOps, LogLevel: t.LogLevel,
 		Compaction: WrittenTime(t.Compaction), Retention: WrittenTime(s.Retention), WatchProgress: WrittenTime(t.WatchProgress),
+		Limits: client.Limits{WritesPerSecond: l.WritesPerSecond, BytesPerSecond: writtenSize(l.BytesPerSecond), Connections: l.Connections, Watches: l.Watches},
 	}
 }
 

@@ -1,6 +1,7 @@
 package healing
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -31,9 +32,10 @@ fleet:
     - {name: bloated, quota: 32MB, compaction: 1h}
     - {name: tuned, maxRequest: 3MiB, maxTxnOps: 300, watchProgress: 200ms, logLevel: warn}
     - {name: scraped}
+    - {name: limited, limits: {watches: 40, writesPerSecond: 100000}}
 traffic: {writesPerSecond: 60}
 groups: [{name: scraped, generation: any}]
-`, cases{"bloated": outgrowAndShrink, "tuned": useTuning, "scraped": scrapeWithNoQuorum}.step(t))
+`, cases{"bloated": outgrowAndShrink, "tuned": useTuning, "limited": changeLimits, "scraped": scrapeWithNoQuorum}.step(t))
 }
 
 // Nobody defragments or disarms, and no member is restarted.
@@ -76,6 +78,31 @@ func useTuning(p patient) {
 	case <-time.After(deadline): // the default is 10 minutes
 		p.Fatal("an idle watch was told nothing")
 	}
+}
+
+// Members start with their limits, and take new ones with no restart.
+func changeLimits(p patient) {
+	refused := func(m drill.Member) bool {
+		client := p.dial(m.ClientURL)
+		ctx, cancel := context.WithTimeout(p.ctx, callTimeout)
+		defer cancel()
+		news := <-client.Watch(ctx, strings.Repeat("k", 50<<10), clientv3.WithCreatedNotify()) // its key counts as 51 watches
+		return news.Err() != nil && strings.Contains(news.Err().Error(), "its cluster's limits allow")
+	}
+	before := p.members(drill.All)
+	for _, m := range before {
+		p.until("a watch is refused", func() bool { return refused(m) })
+	}
+	p.respecify(func(s *fleet.Spec) { s.Limits.Watches = 0 })
+	for _, m := range before {
+		p.until("the limit is lifted", func() bool { return !refused(m) })
+	}
+	p.respecify(func(s *fleet.Spec) { s.Limits.Watches = 45 })
+	for _, m := range before {
+		p.until("the limit is back", func() bool { return refused(m) })
+	}
+	require.Equal(p, before, p.members(drill.All))
+	require.Contains(p, p.command("export"), "watches: 45")
 }
 
 // It follows the operator's list to a member, and finds every series that the dashboard draws.

@@ -19,6 +19,7 @@ import (
 	"requorum/internal/lab/contender"
 	"requorum/internal/lab/drill"
 	"requorum/internal/lab/drill/report"
+	"requorum/internal/lab/drill/traffic"
 )
 
 func init() { register(drillCommand, demoCommand) }
@@ -121,7 +122,7 @@ func drillCommand(g *globals) *cobra.Command {
 	flags.StringVar(&start, "start", "", "when the traffic begins, as Unix seconds or RFC 3339 (default: once the data is loaded)")
 	flags.BoolVar(&o.Outside, "outside-faults", false, "with --dir and --start: inject nothing, since something else will, on time")
 	files.flags(cmd)
-	cmd.AddCommand(drillMergeCommand(g), drillMeterCommand(), drillPlotCommand(), drillFleetCommand(), drillMemberCommand())
+	cmd.AddCommand(drillMergeCommand(g), drillMeterCommand(), drillPlotCommand(), drillFleetCommand(), drillMemberCommand(), drillCrowdsCommand())
 	return cmd
 }
 
@@ -226,6 +227,13 @@ func drillMemberCommand() *cobra.Command {
 	cmd.Flags().StringVar(&volume, "volume", "", "the volume's directory")
 	cmd.Flags().StringVar(&config, "config", "", "the member's settings, as JSON")
 	return cmd
+}
+
+func drillCrowdsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "crowds", Short: "Run a drill's crowds of clients", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return traffic.ServeCrowds(os.Stdin, os.Stdout) },
+	}
 }
 
 func demoCommand(g *globals) *cobra.Command {

@@ -64,9 +64,11 @@ type cluster struct {
 	spec     fleet.Spec
 	endpoint string
 	tls      *tls.Config
-	serial   uint32
-	members  []*member
-	backup   fleet.Backup
+	// tenant has the files of tls.
+	tenant  pki.Dir
+	serial  uint32
+	members []*member
+	backup  fleet.Backup
 	// order is its place among the clusters of one urgency.
 	order int
 
@@ -136,7 +138,7 @@ func (c *cluster) build(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.tls = creds.Client(pki.Member)
+	c.tls, c.tenant = creds.Client(pki.Member), c.credentialsOf(string(c.spec.Name))
 	if c.endpoint, err = c.queue.scheduler.Endpoint(ctx, c.spec.Name); err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ package contender
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -23,6 +22,7 @@ import (
 	"requorum/internal/core/scheduling"
 	"requorum/internal/lab/sim"
 	"requorum/internal/node/backup"
+	"requorum/internal/wire/access"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -115,11 +115,15 @@ func (c *Contender) each(ctx context.Context, do func(*cluster, context.Context)
 }
 
 func (c *Contender) issue(name string, id pki.Identity, hosts ...string) (*pki.Credentials, error) {
-	dir := pki.Dir(filepath.Join(c.dir, "credentials", name))
+	dir := c.credentialsOf(name)
 	if err := c.authority.Issue(dir, id, hosts...); err != nil {
 		return nil, err
 	}
 	return pki.Load(dir)
+}
+
+func (c *Contender) credentialsOf(name string) pki.Dir {
+	return pki.Dir(filepath.Join(c.dir, "credentials", name))
 }
 
 // place takes the emptiest live machine in a place that has none of the cluster's members, in the
@@ -151,9 +155,9 @@ func (c *Contender) find(name fleet.ClusterName) *cluster {
 }
 
 // Connect returns a cluster's stable address and credentials.
-func (c *Contender) Connect(_ context.Context, name fleet.ClusterName) ([]string, *tls.Config, error) {
+func (c *Contender) Connect(_ context.Context, name fleet.ClusterName) (access.Tenant, error) {
 	cl := c.find(name)
-	return []string{"https://" + cl.endpoint}, cl.tls, nil
+	return access.Tenant{Endpoints: []string{"https://" + cl.endpoint}, CACert: cl.tenant.CA(), Cert: cl.tenant.Cert(), Key: cl.tenant.Key()}, nil
 }
 
 // Arm takes the backups that Restore needs, and switches the world's limits on.

@@ -13,6 +13,7 @@ import (
 	"requorum/internal/lab/drill/report"
 	"requorum/internal/lab/drill/traffic"
 	"requorum/internal/lab/sim"
+	"requorum/internal/wire/access"
 )
 
 const (
@@ -30,6 +31,7 @@ type cluster struct {
 	group  Group
 	rate   float64
 	crowd  int
+	at     access.Tenant
 	tenant *traffic.Tenant
 
 	// down has the members that faults have hit since it was last whole.

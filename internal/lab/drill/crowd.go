@@ -1,10 +1,13 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"os/exec"
+	"slices"
 	"time"
 
 	"requorum/internal/lab/drill/report"
@@ -52,12 +55,35 @@ func (sc *Scenario) crowdAt(rank int) int {
 	return 0
 }
 
-// judgeCrowd adds what a cluster's crowd saw to its result.
-func (d *Drill) judgeCrowd(ctx context.Context, c *cluster, r *report.Cluster) {
-	if c.tenant.Crowd == 0 {
+// gatherCrowds starts the crowds' process, if this shard has a crowd, and returns once all of its clients have connected.
+func (d *Drill) gatherCrowds(ctx context.Context) (err error) {
+	crowded := slices.DeleteFunc(slices.Clone(d.clusters), func(c *cluster) bool { return c.crowd == 0 })
+	if len(crowded) == 0 {
+		return nil
+	}
+	if d.crowds, err = traffic.StartCrowds(exec.Command(cmp.Or(d.options.Binary, "/proc/self/exe"), "drill", "crowds")); err != nil {
+		return err
+	}
+	return each(ctx, crowded, fanOut, func(ctx context.Context, c *cluster) error {
+		return d.crowds.Gather(ctx, traffic.CrowdConfig{Cluster: c.spec.Name, At: c.at, Clients: c.crowd, Seed: d.options.Seed})
+	})
+}
+
+func (d *Drill) runCrowds(ctx context.Context) {
+	if d.crowds == nil {
 		return
 	}
-	saw, err := c.tenant.CrowdResult(ctx)
+	if err := d.crowds.Run(ctx); err != nil {
+		d.problem("the crowds' process failed: %v", err)
+	}
+}
+
+// judgeCrowd adds what a cluster's crowd saw to its result.
+func (d *Drill) judgeCrowd(ctx context.Context, c *cluster, r *report.Cluster) {
+	if c.crowd == 0 {
+		return
+	}
+	saw, err := d.crowds.Result(ctx, traffic.CrowdCheck{Cluster: c.spec.Name, Writable: c.tenant.Writable()})
 	if err != nil {
 		d.problem("the writes of %s's crowd could not be read back: %v", c.spec.Name, err)
 	}

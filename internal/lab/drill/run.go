@@ -78,6 +78,8 @@ type Drill struct {
 	byName   map[fleet.ClusterName]*cluster
 	meter    meter
 	hardware report.Hardware
+	// crowds is nil if no cluster has one.
+	crowds *traffic.Crowds
 	// aborted is set if a step failed, so that no outcome can be expected.
 	aborted bool
 	// original are the processes before any fault.
@@ -178,6 +180,9 @@ func (d *Drill) cleanUp(ctx context.Context) error {
 			c.tenant.Close()
 		}
 	}
+	if d.crowds != nil {
+		d.crowds.Close()
+	}
 	if d.subject != nil {
 		d.subject.Close()
 	}
@@ -226,10 +231,14 @@ func (d *Drill) prepare(ctx context.Context) error {
 	members := membersByCluster(d.original)
 	err := each(ctx, d.clusters, fanOut, func(ctx context.Context, c *cluster) (err error) {
 		config := traffic.Config{
-			Cluster: c.spec.Name, Seed: d.options.Seed, Writes: c.rate, Crowd: c.crowd, PreloadBytes: c.group.Data,
+			Cluster: c.spec.Name, Seed: d.options.Seed, Writes: c.rate, PreloadBytes: c.group.Data,
 			ProbeEvery: traffic.ProbeEvery(len(sc.Fleet.Clusters)), SpyEvery: sc.SpyEvery, Stock: d.options.StockClient,
 		}
-		if config.Endpoints, config.TLS, err = d.subject.Connect(ctx, c.spec.Name); err != nil {
+		if c.at, err = d.subject.Connect(ctx, c.spec.Name); err == nil {
+			config.Endpoints = c.at.Endpoints
+			config.TLS, err = c.at.TLS()
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w", c.spec.Name, err)
 		}
 		for _, p := range members[c.spec.Name] {
@@ -252,7 +261,7 @@ func (d *Drill) prepare(ctx context.Context) error {
 		d.logf("loaded in %s", report.Seconds(time.Since(began)))
 		return nil
 	}
-	if err := each(ctx, d.clusters, fanOut, func(ctx context.Context, c *cluster) error { return c.tenant.GatherCrowd(ctx) }); err != nil {
+	if err := d.gatherCrowds(ctx); err != nil {
 		return err
 	}
 	if err := cmp.Or(d.limitMemory(), d.subject.Arm(ctx)); err != nil {
@@ -291,6 +300,7 @@ func (d *Drill) exercise(ctx context.Context) time.Duration {
 		}
 	}
 	wg.Go(func() { d.observe(running) })
+	wg.Go(func() { d.runCrowds(running) })
 	wg.Go(func() { d.meterHost(running) })
 	for i, s := range d.scenario.Faults {
 		if err := d.step(ctx, s); err != nil {

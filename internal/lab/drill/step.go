@@ -138,7 +138,13 @@ func (d *Drill) strike() (done func()) {
 	for i, c := range d.clusters {
 		tenants[i] = c.tenant
 	}
-	return traffic.StrikeAll(tenants)
+	struck := traffic.StrikeAll(tenants)
+	return func() {
+		struck()
+		if d.crowds != nil {
+			d.crowds.Strike()
+		}
+	}
 }
 
 // noteGenerations comes before a fault, since the recovery can end before the injection does.

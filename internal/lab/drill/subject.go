@@ -2,7 +2,6 @@ package drill
 
 import (
 	"context"
-	"crypto/tls"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -15,7 +14,7 @@ import (
 
 // subject is whatever keeps the clusters alive: Requorum, or a contender.
 type subject interface {
-	Connect(context.Context, fleet.ClusterName) (endpoints []string, config *tls.Config, err error)
+	Connect(context.Context, fleet.ClusterName) (access.Tenant, error)
 	// Arm is called once the data is loaded.
 	Arm(context.Context) error
 	Clusters(context.Context) ([]message.Summary, error)
@@ -29,13 +28,8 @@ type product struct {
 	shard []fleet.ClusterName
 }
 
-func (p product) Connect(ctx context.Context, name fleet.ClusterName) ([]string, *tls.Config, error) {
-	tenant, err := p.TenantAs(ctx, name, "root") // in case its auth is on
-	if err != nil {
-		return nil, nil, err
-	}
-	config, err := tenant.TLS()
-	return tenant.Endpoints, config, err
+func (p product) Connect(ctx context.Context, name fleet.ClusterName) (access.Tenant, error) {
+	return p.TenantAs(ctx, name, "root") // in case its auth is on
 }
 
 func (product) Arm(context.Context) error { return nil }

@@ -51,7 +51,6 @@ func (t *Tenant) Strike() (done func()) {
 	default:
 	}
 	return func() {
-		t.crowd.strike()
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.chase = chase{t.chase.injecting - 1, time.Since(t.epoch)}

@@ -31,9 +31,10 @@ const (
 
 // A crowd is many clients of one cluster. Each has etcd's default settings, a connection of its own, a watch and a lease.
 type crowd struct {
-	// through is the tenant's own client, which changes the watched key and reads everything back.
+	// through is one more client, which changes the watched key and reads everything back.
 	through *clientv3.Client
 	prefix  string
+	random  *rand.Rand
 	life    context.Context
 	end     context.CancelFunc
 	struck  chan struct{}
@@ -71,21 +72,31 @@ func newCrowd(through *clientv3.Client, prefix string) *crowd {
 
 func (c *crowd) tickKey() string { return c.prefix + "tick" }
 
-// GatherCrowd returns once every client of the crowd has its lease.
-func (t *Tenant) GatherCrowd(ctx context.Context) error {
+// gather returns once every client of a crowd has its lease.
+func gather(ctx context.Context, config CrowdConfig) (*crowd, error) {
+	secure, err := config.At.TLS()
+	if err != nil {
+		return nil, err
+	}
+	through, err := Dial(config.At.Endpoints, secure)
+	if err != nil {
+		return nil, err
+	}
+	// The prefix is new even for a seed that has run on this fleet before.
+	c := newCrowd(through, fmt.Sprintf("crowd-drill/%08x/", rand.Uint32()))
+	c.random = Random(config.Seed, string(config.Cluster)+"/crowd")
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(joining)
-	for range t.Crowd {
-		all.Go(func() error { return t.crowd.join(ctx, t.Config) })
+	for range config.Clients {
+		all.Go(func() error {
+			return c.join(ctx, clientv3.Config{Endpoints: config.At.Endpoints, TLS: secure, Logger: zap.NewNop()})
+		})
 	}
-	if err := all.Wait(); err != nil {
-		return fmt.Errorf("%s's crowd could not connect. A gateway needs two file descriptors for each client, and the drill one: %w", t.Cluster, err)
-	}
-	return nil
+	return c, all.Wait()
 }
 
-func (c *crowd) join(ctx context.Context, config Config) error {
-	client, err := clientv3.New(clientv3.Config{Endpoints: config.Endpoints, TLS: config.TLS, Logger: zap.NewNop()})
+func (c *crowd) join(ctx context.Context, config clientv3.Config) error {
+	client, err := clientv3.New(config)
 	if err != nil {
 		return err
 	}
@@ -144,7 +155,8 @@ func (c *crowd) hear(client *crowdClient, version int64, value string, now time.
 }
 
 // run sends the crowd's writes until ctx ends.
-func (c *crowd) run(ctx context.Context, r *rand.Rand) {
+func (c *crowd) run(ctx context.Context) {
+	r := c.random
 	var all sync.WaitGroup
 	defer all.Wait()
 	phase := time.Duration(r.Int64N(int64(tickEvery)))
@@ -248,15 +260,11 @@ func (c *crowd) behind(version int64) (clients int) {
 	return clients
 }
 
-// CrowdResult sends the crowd home once Run has returned, and says what it saw. If the cluster is writable, it first reads back the crowd's writes.
-func (t *Tenant) CrowdResult(ctx context.Context) (_ CrowdResult, err error) {
-	c := t.crowd
-	if t.Writable() {
-		err = c.check(ctx)
-	}
+// dismiss sends the crowd home, and says what it saw.
+func (c *crowd) dismiss() CrowdResult {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.end()
 	c.result.Clients = len(c.clients)
-	return c.result, err
+	return c.result
 }

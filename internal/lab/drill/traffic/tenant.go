@@ -57,8 +57,6 @@ type Config struct {
 	// SpyEvery, unless zero, is how often each original member is sent a serializable read.
 	SpyEvery     time.Duration
 	PreloadBytes int64
-	// Crowd is how many more clients the cluster has, each with a connection, a watch and a lease.
-	Crowd int
 	// Stock gives the client of the stable address etcd's default settings: no keep-alive, and gRPC's own back-off.
 	Stock bool
 }
@@ -74,7 +72,6 @@ type Tenant struct {
 	// first is the revision before the traffic began.
 	first     fleet.Revision
 	stopWatch func()
-	crowd     *crowd
 	struck    chan struct{}
 
 	mu      sync.Mutex
@@ -104,7 +101,6 @@ func Connect(c Config) (*Tenant, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.crowd = newCrowd(t.Client, "crowd-"+t.prefix)
 	for _, url := range c.Members {
 		// No figure is taken from these, and hundreds of them dial dead machines.
 		client, err := dial([]string{url}, c.TLS, 5*redial)
@@ -120,7 +116,6 @@ func Connect(c Config) (*Tenant, error) {
 // Close ends the watch and the connections.
 func (t *Tenant) Close() {
 	t.stopWatch()
-	t.crowd.end()
 	for _, c := range append(t.pinned, t.Client) {
 		_ = c.Close() // reports only that it was cancelled
 	}
@@ -198,9 +193,6 @@ func (t *Tenant) Run(ctx context.Context, epoch time.Time) {
 			}
 			send(c, op, pickSize(r))
 		})
-	if t.Crowd > 0 {
-		wg.Go(func() { t.crowd.run(ctx, Random(t.Seed, string(t.Cluster)+"/crowd")) })
-	}
 	if t.SpyEvery > 0 {
 		pace("spies", func(*rand.Rand) time.Duration { return t.SpyEvery }, func(_ *rand.Rand, due time.Duration) {
 			for _, c := range t.pinned {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/review"
 	"requorum/internal/control/admin/admintest"
+	"requorum/internal/control/review"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/bubble"
 	"requorum/internal/wire/access"

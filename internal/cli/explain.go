@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/review"
+	"requorum/internal/control/review"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/access"

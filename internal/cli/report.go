@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"requorum/internal/cli/review"
 	"requorum/internal/control/ledger"
+	"requorum/internal/control/review"
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"requorum/internal/cli/review"
+	"requorum/internal/control/review"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/access"
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/review"
+	"requorum/internal/control/review"
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
 )

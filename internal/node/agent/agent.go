@@ -96,6 +96,8 @@ type agent struct {
 	kernel    limits.Kernel
 	groups    limits.Groups
 	gauges    gauges
+	// activities are only for people to see.
+	activities activities
 	// links counts the keeper's.
 	links    atomic.Int64
 	spooling sync.Mutex
@@ -239,6 +241,7 @@ func (a *agent) openState() (*flock.Flock, error) {
 func (a *agent) routes() http.Handler {
 	mux := http.NewServeMux()
 	api.LookVolume.Handle(mux, a.look)
+	api.AskActivity.Handle(mux, a.tellActivity)
 	api.LookBoth.Handle(mux, a.lookBoth)
 	api.LastPromise.Handle(mux, a.tellPromise)
 	api.Testify.Handle(mux, a.testify)

@@ -38,13 +38,14 @@ func (a *agent) followOnce(ctx context.Context, s *slot, p *process) error {
 	}
 	defer stream.Close()
 	for states := json.NewDecoder(stream); ; {
-		var state message.MemberState
-		if err := states.Decode(&state); err != nil {
+		var line api.Followed
+		if err := states.Decode(&line); err != nil {
 			return err
 		}
-		a.hear(s, p, state)
+		a.hear(s, p, line.MemberState)
 		a.pushLease(ctx, s, p)
-		a.raiseLeaseBound(ctx, p, state.WantedBound)
+		a.raiseLeaseBound(ctx, p, line.WantedBound)
+		a.activities.hear(p, line)
 	}
 }
 

@@ -122,7 +122,9 @@ func (a *agent) fetchOrigin(ctx context.Context, id fleet.Identity, scratch stri
 		t.Snapshot, t.Spend = filepath.Join(scratch, "base.db"), true
 	}
 	if base.Key != "" && !a.takeRestored(base, t.Snapshot) {
-		if err := a.fetchBackup(ctx, base, t.Snapshot); err != nil {
+		ended := a.activities.fetching(id.Volume, t.Snapshot, base.Bytes)
+		err := a.fetchBackup(ctx, base, t.Snapshot)
+		if ended(); err != nil {
 			return err
 		}
 	}

@@ -27,6 +27,7 @@ func (a *agent) openStore(ctx context.Context) (*backup.Store, error) {
 	store, err := backup.Open(ctx, a.BackupURL)
 	if err == nil {
 		store.WriteFor(a.fleet, a.grant)
+		store.Stored = a.activities.stored
 	}
 	return store, err
 }

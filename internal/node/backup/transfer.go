@@ -129,7 +129,11 @@ func (s *Store) upload(ctx context.Context, key string, content io.Reader, size 
 	if err := s.checkOwner(ctx); err != nil {
 		return err
 	}
-	return s.send(ctx, key, content, size)
+	err := s.send(ctx, key, content, size)
+	if err == nil && s.Stored != nil {
+		s.Stored(key, size)
+	}
+	return err
 }
 
 // send returns once the store shows the object, durable and of its size. A blank reply passes

@@ -77,10 +77,15 @@ func inTurn(handler grpc.MethodHandler) grpc.MethodHandler {
 		if !found {
 			return handler(server, ctx, decode, next)
 		}
+		arrived := now()
 		if err := t.await(ctx); err != nil {
 			return nil, err
 		}
-		defer func() { t.end(outcomeOf(ctx, err)) }()
+		begun := now()
+		defer func() {
+			t.end(outcomeOf(ctx, err))
+			t.count(ctx, arrived, begun, err)
+		}()
 		return handler(server, ctx, func(request any) error {
 			if err := decode(request); err != nil {
 				return err
@@ -132,6 +137,7 @@ func (p *Port) newTicket(k kind, from *Conn, most int64) *ticket {
 // StepAside gives up a call's place, because it is about to wait for something other than the member's own work.
 func StepAside(ctx context.Context) {
 	if t, found := ctx.Value(ticketKey{}).(*ticket); found {
+		t.aside.Store(true)
 		t.end(intake.Untimed)
 	}
 }

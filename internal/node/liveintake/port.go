@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"requorum/internal/core/intake"
+	"requorum/internal/node/tally"
 )
 
 // Each kind of work has a queue of its own, so that writes which wait for a disk hold up no read.
@@ -24,6 +25,9 @@ var queueNames = [queues]string{"writes", "reads", "bodies"}
 
 // Port is the intake of one member.
 type Port struct {
+	// Tally counts the calls. The member adds its other work.
+	Tally tally.Counter
+
 	queues     [queues]queue
 	handshakes *handshakes
 	limiter    *Limiter
@@ -39,7 +43,7 @@ func New(largest int64, limiter *Limiter) (*Port, error) {
 	turns, err := newHandshakes()
 	p := &Port{handshakes: turns, largest: largest, limiter: limiter}
 	for i := range p.queues {
-		p.queues[i].received = &p.received
+		p.queues[i].received, p.queues[i].tally = &p.received, &p.Tally
 	}
 	return p, err
 }

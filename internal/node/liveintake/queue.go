@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/intake"
 	"requorum/internal/node/livegate"
+	"requorum/internal/node/tally"
 )
 
 // decideEvery is how often a queue is looked at while calls wait and nothing else happens.
@@ -24,6 +25,7 @@ func now() time.Duration { return time.Since(started) }
 // queue runs an intake.Queue.
 type queue struct {
 	received *atomic.Int64
+	tally    *tally.Counter
 	// refused counts the calls by their verdicts. dropped counts those whose callers left before they had begun.
 	refused [intake.Stuck + 1]atomic.Int64
 	dropped atomic.Int64
@@ -61,6 +63,8 @@ type ticket struct {
 	// waited is set once its wait is over, and refusal then says whether it may go on.
 	waited  bool
 	refusal error
+	// aside is set once it has stepped aside.
+	aside atomic.Bool
 }
 
 // refuseEarly returns an error if the call should not even wait.
@@ -77,6 +81,7 @@ func (t *ticket) refuseEarly() error {
 // refuse words a verdict. Each of these errors says that the call has had no effect.
 func (t *ticket) refuse(why intake.Verdict) error {
 	t.queue.refused[why].Add(1)
+	t.queue.tally.AddCall(tally.Call{Failed: true})
 	if why == intake.Stuck || t.kind.insists {
 		return livegate.ErrNotSent
 	}
@@ -112,6 +117,7 @@ func (t *ticket) wait(ctx context.Context) error {
 	case <-ctx.Done():
 	}
 	t.queue.dropped.Add(1)
+	t.queue.tally.AddCall(tally.Call{Failed: true})
 	t.end(intake.Abandoned)
 	return status.FromContextError(ctx.Err()).Err()
 }

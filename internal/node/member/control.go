@@ -152,14 +152,19 @@ func (m *member) follow(ctx context.Context, id fleet.Identity, w http.ResponseW
 		return err
 	}
 	out := json.NewEncoder(w)
-	for ctx.Err() == nil {
+	var counted uint64
+	for onTime := true; ctx.Err() == nil; {
 		changed, due := m.gate.Changed(), time.Now().Add(pace.UntilChore())
 		s, err := m.stateOf(m.node.identity())
 		if err != nil {
 			continue // it has just been carried
 		}
 		s.At = api.Now()
-		if out.Encode(s) != nil || http.NewResponseController(w).Flush() != nil {
+		line := api.Followed{MemberState: s, Copy: m.copyUnderWay()}
+		if onTime && s.Booted { // news of an election or a recovery stays short
+			line.Reading, counted = m.intake.Tally.ReadAfter(counted)
+		}
+		if out.Encode(line) != nil || http.NewResponseController(w).Flush() != nil {
 			panic(http.ErrAbortHandler)
 		}
 		select {
@@ -167,6 +172,7 @@ func (m *member) follow(ctx context.Context, id fleet.Identity, w http.ResponseW
 		case <-time.After(time.Until(due)):
 		case <-ctx.Done():
 		}
+		onTime = !time.Now().Before(due)
 	}
 	return nil
 }

@@ -41,6 +41,8 @@ type filling struct {
 	// arriving is set while it is written, and installing while it is installed.
 	arriving, installing atomic.Pointer[arrival]
 	sendsTo              atomic.Pointer[fleet.Peer]
+	// source is the member that was last asked for a copy, or sent a snapshot.
+	source atomic.Uint64
 }
 
 func (f *filling) keepPages(db *sums.Backend) {
@@ -129,6 +131,7 @@ func (m *member) orderCopy(ctx context.Context, req message.FillRequest) (passed
 		if len(sources[i].URLs) == 0 {
 			continue
 		}
+		m.filling.source.Store(uint64(sources[i].ID))
 		busyWith, err := sendCopy.Call(ctx, m.others.Client, peering.Address(sources[i]), copyRequest{peering.RefOf(self, sources[i].ID), self.Member, m.Address.Peer, req.Urgent, req.Small, req.AnyOrder})
 		switch {
 		case busyWith != nil:

@@ -26,6 +26,7 @@ import (
 	"requorum/internal/node/keptlog"
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/member/peering"
+	"requorum/internal/node/tally"
 	"requorum/internal/wire/api"
 )
 
@@ -347,7 +348,7 @@ func TestAWriteThatASnapshotMayHoldIsNotProposedAgain(t *testing.T) {
 	source.kill()
 	require.NoError(t, os.CopyFS(dir, os.DirFS(source.dataDir())))
 	require.NoError(t, os.Rename(filepath.Join(dir, "member/snap/db"), filepath.Join(dir, "member/snap/0000000000000009.snap.db")))
-	log := &mirroredLog{Storage: swallower{}, memory: memoryLog{keptlog.New(raft.NewMemoryStorage(), dir, 0)}, dataDir: dir, port: port}
+	log := &mirroredLog{Storage: swallower{}, memory: memoryLog{keptlog.New(raft.NewMemoryStorage(), dir, 0)}, dataDir: dir, port: port, leads: func() bool { return false }, tally: new(tally.Counter)}
 	require.NoError(t, log.SaveSnap(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(9))}}))
 	require.NoError(t, port.Propose(write, []byte("after")))
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/pkg/v3/notify"
 	"go.etcd.io/etcd/server/v3/storage"
@@ -21,6 +22,7 @@ import (
 	"requorum/internal/node/keptlog"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/node/promised"
+	"requorum/internal/node/tally"
 	"requorum/internal/node/threads"
 	"requorum/internal/wire/api"
 )
@@ -32,6 +34,8 @@ type mirroredLog struct {
 	dataDir string
 	self    fleet.MemberID
 	members func() fleet.Membership
+	leads   func() bool
+	tally   *tally.Counter
 	port    *raftPort
 	offers  *offers
 	set     *mirrored.Set
@@ -85,7 +89,7 @@ func interposeLog(n *node, dataDir string) (*mirroredLog, mirror.State, error) {
 	}
 	whole.Hard, whole.After, whole.Config = hardOf(hard), position(baseTerm, base), config
 	state := mirror.State{}.Apply(whole)
-	l := &mirroredLog{Storage: *slot, memory: memory, dataDir: dataDir, self: n.id(), members: n.membership, port: &n.port, offers: &n.offers, saved: notify.NewNotifier(), hard: whole.Hard, term: whole.Hard.Term, last: state.Log.Last}
+	l := &mirroredLog{Storage: *slot, memory: memory, dataDir: dataDir, self: n.id(), members: n.membership, leads: n.leads, port: &n.port, offers: &n.offers, saved: notify.NewNotifier(), hard: whole.Hard, term: whole.Hard.Term, last: state.Log.Last}
 	l.bulky = make(chan struct{}, 1)
 	l.bulk.Store(n.Cfg.QuotaBackendBytes / quotaPart)
 	if n.endsAlarmed(index, entries) {
@@ -145,11 +149,13 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 	if l.port.frozen() {
 		saveEverywhere = l.set.Save
 	}
+	timed := tally.Save{Entries: len(entries), Leads: l.leads(), Began: time.Now()}
 	err = saveEverywhere(save, func() error {
 		if len(entries) > 0 {
 			l.syncs.begin()
 			defer l.syncs.end()
 		}
+		defer func() { timed.Synced = time.Now() }()
 		if err := awaitDisk(func() error { return l.Storage.Save(hard, entries) }); err != nil || save.Config == nil {
 			return err
 		}
@@ -158,6 +164,8 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 	if err != nil {
 		return err
 	}
+	timed.Ended = time.Now()
+	l.tally.AddSave(timed)
 	l.mu.Lock()
 	l.began, l.term = 0, save.Hard.Term
 	if len(entries) > 0 || save.Config != nil {

@@ -26,13 +26,15 @@ func (m *member) alignMirrors(ctx context.Context) error {
 	}
 	log.note = promised.Note{Path: m.Promises, Of: m.Identity}
 	log.note.Raise(fleet.PromiseOf(log.hard.Term, log.hard.Vote, log.last)) // it can acknowledge those with no save
+	log.tally = &m.intake.Tally
 	m.changing.Lock()
 	manifest := m.manifest.Load()
 	log.set = mirrored.New(mirrored.Config{
 		Log: storedLog{log.memory, m.dataDir()}, Volume: startingVolume{m, log}, Dial: m.dialKeeper, Changed: m.seeStanding,
-		Floor:  m.Mirrored,
-		Prove:  m.proveToAlign,
-		Opened: func() bool { return m.notes.lease() != 0 },
+		Floor:    m.Mirrored,
+		Answered: log.tally.AddMirrored,
+		Prove:    m.proveToAlign,
+		Opened:   func() bool { return m.notes.lease() != 0 },
 	}, manifest.Identity, state, manifest.Mirrors)
 	m.log.Store(log)
 	m.changing.Unlock()

@@ -155,6 +155,9 @@ func (m *member) snapshotPost(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this copy is kept for a person to choose from", http.StatusConflict)
 		return
 	}
+	if from, err := types.IDFromString(r.Header.Get("X-Server-From")); err == nil {
+		m.filling.source.Store(uint64(from))
+	}
 	m.disk.receiving.Store(0)
 	body := newArrivingSnapshot(r.Body, datadir.ToSnapDir(m.dataDir()), &m.disk.receiving)
 	defer body.end()

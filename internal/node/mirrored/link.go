@@ -51,10 +51,11 @@ type link struct {
 	more *mirror.Hello
 }
 
-// sending is a save that awaits its answer: its number, and where it ends.
+// sending is a save that awaits its answer: its number, where it ends, and when it was sent.
 type sending struct {
 	count Mark
 	last  fleet.Position
+	at    time.Time
 }
 
 func (s *Set) connect(noted fleet.MirrorLink, starting bool) *link {
@@ -162,7 +163,7 @@ func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 	go func() { end(s.listen(l, salt, in, sent, overdue)) }()
 	for ok := true; ok; save, count, ok = s.next(ctx, count) {
 		select {
-		case sent <- sending{count, save.Last()}:
+		case sent <- sending{count, save.Last(), time.Now()}:
 		case <-ctx.Done():
 		}
 		if err := write(save); err != nil {
@@ -279,6 +280,8 @@ func (s *Set) listen(l *link, salt saves.Salt, in io.Reader, sent <-chan sending
 		s.mu.Unlock()
 		if news {
 			s.config.Changed()
+		} else if s.config.Answered != nil {
+			s.config.Answered(time.Since(save.at))
 		}
 	}
 }

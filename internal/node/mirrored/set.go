@@ -46,6 +46,8 @@ type Config struct {
 	Opened func() bool
 	// Changed is called, with no lock held, when Status has news.
 	Changed func()
+	// Answered, if set, is told how long a mirror took over each save, once it is aligned.
+	Answered func(time.Duration)
 }
 
 // Mark numbers the saves of one process.

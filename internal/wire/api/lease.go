@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/message"
 	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -18,7 +17,7 @@ var (
 	PushLease = rpc.New[Lease, rpc.None]("member/lease", pki.Agent)
 	// FollowMember is a stream, read with Open and a json.Decoder. It sends the state at once, again
 	// as soon as the member boots, gets a leader or a lease, or is promoted, and every FollowEvery.
-	FollowMember = rpc.New[fleet.Identity, message.MemberState]("member/follow", pki.Agent)
+	FollowMember = rpc.New[fleet.Identity, Followed]("member/follow", pki.Agent)
 )
 
 // FollowEvery is how often a member that is not paused or stuck sends its state to its agent.

@@ -20,7 +20,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"requorum/internal/cli/review"
+	"requorum/internal/control/review"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill"

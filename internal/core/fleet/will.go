@@ -92,6 +92,17 @@ func (w *Will) HasStandby(id MirrorID, keeper MachineID) bool {
 	return w != nil && slices.ContainsFunc(w.Standbys, func(s WillMirror) bool { return s.ID == id && s.Site.Machine == keeper })
 }
 
+// Exposed returns the voters that the will does not count on to survive.
+func (w *Will) Exposed() (members []MemberID) {
+	for _, voter := range w.Voters {
+		if voter.Tenure == "" {
+			members = append(members, voter.Member)
+		}
+	}
+	slices.Sort(members)
+	return members
+}
+
 // Machines returns those that the heir calls, and its own: the survivors', and the keepers of the mirrors and standbys.
 func (w *Will) Machines() (machines []MachineID) {
 	for _, voter := range w.Voters {

@@ -47,6 +47,16 @@ func (m *Memory) Admits(req message.TestifyRequest) *fleet.Refusal {
 	return nil
 }
 
+// Awaits reports whether the answer to a word still depends on the member's alarm.
+func (m *Memory) Awaits(word message.Word) bool {
+	will := word.Record.Will
+	return will.At(fleet.WillInEffect) && m.wills[will.ID] == nil && m.isNamedBy(will)
+}
+
+func (m *Memory) isNamedBy(will *fleet.Will) bool {
+	return m.tenure != "" && will.Voter(will.Heir.Volume).Tenure == m.tenure
+}
+
 // Hear takes a word, and returns what has become of its will. If begun is set, the agent must make the recovery's calls.
 // alarm says that the member itself hears no majority. Without it the will is declined for good, so that a false verdict
 // costs one write of the ledger, and no generation.
@@ -59,7 +69,7 @@ func (m *Memory) Hear(word message.Word, alarm bool) (r *Recovery, begun bool) {
 		return r, false
 	}
 	r = &Recovery{word: word, will: will, reply: message.HeirReply{Will: will.ID, Stage: message.HeirActing}}
-	if will.Voter(will.Heir.Volume).Tenure != m.tenure {
+	if !m.isNamedBy(will) {
 		r.Fail("the will names another tenure")
 		return r, false
 	}

@@ -291,6 +291,7 @@ func (a *agent) routes() http.Handler {
 	api.TellRevoked.Handle(mux, a.hearRevoked)
 	api.ListRevoked.Handle(mux, func(context.Context, rpc.None) (pki.Revoked, error) { return a.Credentials.Revoked() })
 	a.keeperRoutes(mux)
+	a.willRoutes(mux)
 	return mux
 }
 

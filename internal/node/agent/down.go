@@ -48,6 +48,7 @@ func (a *agent) tellMembers(words map[fleet.VolumeID]message.Down) {
 		if s == nil || s.proc == nil || s.proc.down.Equal(down) && time.Since(s.proc.toldDown) < detect.Beat/2 {
 			continue
 		}
+		a.dialAhead(s, down)
 		p := s.proc
 		p.down, p.toldDown, p.toldAs = down, time.Now(), p.Identity()
 		go func() {

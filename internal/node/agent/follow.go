@@ -49,6 +49,14 @@ func (a *agent) followOnce(ctx context.Context, s *slot, p *process) error {
 	}
 }
 
+// nextState returns a channel that is closed when the member is next heard from. It needs agent.mu.
+func (p *process) nextState() <-chan struct{} {
+	if p.stateChanged == nil {
+		p.stateChanged = make(chan struct{})
+	}
+	return p.stateChanged
+}
+
 // overdue is how long the member's next state has been due. It needs agent.mu.
 func (p *process) overdue() time.Duration {
 	// Less than this is the scheduling of any busy machine, and would only make reports longer.
@@ -75,6 +83,10 @@ func (a *agent) hear(s *slot, p *process, state message.MemberState) {
 	p.state, p.heard = state, time.Now()
 	if state.Booted && s.proc == p && s.watch != nil { // an operator may have changed them, and a restart must keep that
 		s.watch.Limits = state.Limits
+	}
+	if p.stateChanged != nil {
+		close(p.stateChanged)
+		p.stateChanged = nil
 	}
 	a.retell(p)
 	if state.Booted {

@@ -53,6 +53,8 @@ type process struct {
 	// Guarded by agent.mu.
 	state message.MemberState
 	heard time.Time
+	// stateChanged, if anybody waits for the next state, is closed when that comes.
+	stateChanged chan struct{}
 	// unheard fires when its next state is overdue, and effort then has what the kernel shows of it.
 	unheard *time.Timer
 	effort  detect.Effort

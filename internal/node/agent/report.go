@@ -55,7 +55,7 @@ func (a *agent) hint(s *slot) api.VolumeHint {
 	id := s.identity()
 	h := api.VolumeHint{
 		Volume: s.id, UID: id.UID, Member: id.Member, Carried: id.Carried, Lineage: id.Lineage, Running: s.running(),
-		Sealed: s.view.manifest.Sealed(), Floor: a.floors.member(id),
+		Sealed: s.view.manifest.Sealed(), Floor: a.floors.member(id), Tenure: s.wills.Tenure(),
 	}
 	switch {
 	case s.stuck():

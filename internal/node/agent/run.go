@@ -186,6 +186,7 @@ func (a *agent) supervise(s *slot, p *process, spared bool) {
 	a.locked(func() {
 		p.watch = &message.Permit{Identity: id, Starts: p.Starts, Tuning: p.Tuning, Limits: p.Limits}
 		s.proc, s.watch = p, p.watch
+		s.renewTenure()
 	})
 	if sealed := a.seals.through(refOf(id)); sealed >= id.Generation() && spared {
 		a.forbid(s, refOf(id), sealed)
@@ -204,6 +205,7 @@ func (a *agent) supervise(s *slot, p *process, spared bool) {
 		var watch *message.Permit
 		a.locked(func() {
 			s.proc, watch = nil, p.watch
+			s.renewTenure()
 			if s.watch == watch {
 				s.crashes++
 				crashes, s.doubted = s.crashes, s.doubted || gaveUp(exit) && !removed

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/heir"
 	"requorum/internal/core/message"
 )
 
@@ -59,6 +60,10 @@ type slot struct {
 	// copying is set while a copy of the record is being written.
 	copying context.Context
 	service service
+	// wills is what the agent remembers for the volume's present tenure. inheriting is the latest recovery under one.
+	wills      heir.Memory
+	shown      *shownWill
+	inheriting *heirRun
 }
 
 // fault is a refused start, with what it takes to check it again.

@@ -87,8 +87,7 @@ func piped(write func(io.Writer) error) io.ReadCloser {
 	return stream
 }
 
-// putTail stores a whole tail on its source's volume. Nothing is synced: whoever reads it checks every
-// frame and both ends, and it can be sent again.
+// putTail stores a whole tail on its source's volume.
 func (a *agent) putTail(ctx context.Context, stream io.Reader) (none rpc.None, _ error) {
 	in := bufio.NewReaderSize(stream, maxTailHeading)
 	var req api.PutTailRequest
@@ -96,26 +95,31 @@ func (a *agent) putTail(ctx context.Context, stream io.Reader) (none rpc.None, _
 	if err = cmp.Or(err, json.Unmarshal(line, &req)); err != nil {
 		return none, fleet.Refuse(fleet.Invalid, "a tail must begin with one line of JSON: %v", err)
 	}
+	return none, a.storeTail(ctx, req, in)
+}
+
+// storeTail syncs nothing: whoever reads the tail checks every frame and both ends, and it can be sent again.
+func (a *agent) storeTail(ctx context.Context, req api.PutTailRequest, in io.Reader) error {
 	s, release, err := a.use(req.To.Volume)
 	if err != nil {
-		return none, err
+		return err
 	}
 	defer release()
 	switch v := a.glanceBriefly(ctx, s); {
 	case v.unreadable != nil:
-		return none, v.unreadable
+		return v.unreadable
 	case v.dir != nil && v.manifest.Identity == fleet.Identity{}: // its base will come from the backup store
 	case !Owns(v.manifest, refOf(req.To)):
-		return none, a.unowned(s, refOf(req.To), v, 0).Fault
+		return a.unowned(s, refOf(req.To), v, 0).Fault
 	case v.manifest.Identity == req.To:
-		return none, nil // an earlier copy of this call got there
+		return nil // an earlier copy of this call got there
 	case v.manifest.SealedThrough >= req.To.Generation() || v.manifest.Identity.Generation() >= req.To.Generation():
-		return none, fleet.Refuse(fleet.Sealed, "volume %s is past the start of generation %d", s.id, req.To.Generation())
+		return fleet.Refuse(fleet.Sealed, "volume %s is past the start of generation %d", s.id, req.To.Generation())
 	}
 	path := volume.TailPath(s.dir)
 	file, err := os.CreateTemp(s.dir, filepath.Base(path)+".*")
 	if err != nil {
-		return none, err
+		return err
 	}
 	defer os.Remove(file.Name())
 	out := bufio.NewWriter(file)
@@ -123,9 +127,9 @@ func (a *agent) putTail(ctx context.Context, stream io.Reader) (none rpc.None, _
 		// Only its last can be an error.
 	}
 	if err := cmp.Or(err, errors.Join(out.Flush(), file.Close())); err != nil {
-		return none, err
+		return err
 	}
-	return none, os.Rename(file.Name(), path)
+	return os.Rename(file.Name(), path)
 }
 
 // dropTail deletes a tail that has been used, and any that an agent died while storing.

@@ -30,6 +30,8 @@ type heading struct {
 	Version int `json:"version"`
 	mirror.Ref
 	State mirror.State `json:"state"`
+	// Standby is set if the mirror was made with this heading alone, before any save (rule 23).
+	Standby bool `json:"standby,omitzero"`
 }
 
 type segment struct {
@@ -55,6 +57,8 @@ type files struct {
 	segments []segment
 	spans    []span
 	sealed   bool
+	// standby is as in the first segment's heading.
+	standby bool
 	// served is as in fleet.MirrorTestimony.
 	served bool
 	// fault is why the files count for nothing.
@@ -104,7 +108,11 @@ func (f *files) atSegmentEnd() bool {
 // append returns when the save is synced. After an error the mirror is as it was, or has a fault.
 func (f *files) append(frame saves.Frame, save mirror.Save) error {
 	if f.atSegmentEnd() {
-		return f.beginSegment(frame, save)
+		err := f.beginSegment(frame, false)
+		if err == nil {
+			f.note(save, len(frame))
+		}
+		return err
 	}
 	last := &f.segments[len(f.segments)-1]
 	if f.open == nil {
@@ -121,13 +129,23 @@ func (f *files) append(frame saves.Frame, save mirror.Save) error {
 	return nil
 }
 
+// unused reports whether the mirror is an intact standby that has taken no save.
+func (f *files) unused() bool { return f.standby && f.fault == nil && f.state.Config == nil }
+
+// beginStandby syncs a heading with no save.
+func (f *files) beginStandby() error {
+	err := f.beginSegment(nil, true)
+	f.standby = err == nil
+	return err
+}
+
 // beginSegment syncs a heading, a save and the file's name at once. If any is lost, none was answered.
-func (f *files) beginSegment(frame saves.Frame, save mirror.Save) error {
+func (f *files) beginSegment(frame saves.Frame, standby bool) error {
 	number := 1
 	if len(f.segments) > 0 {
 		number = f.segments[len(f.segments)-1].number + 1
 	}
-	text, _ := json.Marshal(heading{formatVersion, f.ref, f.state}) // strings and numbers always encode
+	text, _ := json.Marshal(heading{formatVersion, f.ref, f.state, standby}) // strings and numbers always encode
 	head := f.salt.Wrap(text)
 	file, err := os.OpenFile(f.segmentPath(number), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -142,7 +160,6 @@ func (f *files) beginSegment(frame saves.Frame, save mirror.Save) error {
 	}
 	f.close()
 	f.open, f.segments = file, append(f.segments, segment{number, int64(len(head))})
-	f.note(save, len(frame))
 	return nil
 }
 

@@ -71,6 +71,8 @@ type kept struct {
 	files
 	// live is the ledger's word, as read since this value was made.
 	live mirror.Standing
+	// heir is the machine that the ledger last named as the one that may seal it.
+	heir fleet.MachineID
 	// ended is set once a seal is asked for, even if the mark can't be made, and on deletion.
 	ended bool
 	// link is the newest connection, and the only one that is heard.
@@ -173,6 +175,9 @@ func (k *Keeper) Testify(id fleet.MirrorID, seal bool) fleet.MirrorTestimony {
 	if t.Disk == nil && t.Fault == nil {
 		t.Fault = fleet.Refuse(fleet.Empty, "mirror %s was never aligned", id)
 	}
+	if m.unused() && m.ended == m.sealed {
+		t.Of, t.Unused = fleet.Identity{}, true // it must not pass for a sign that the heir's generation has begun
+	}
 	return t
 }
 
@@ -209,10 +214,13 @@ func (k *Keeper) Delete(id fleet.MirrorID) error {
 	return nil
 }
 
-func (k *Keeper) delete(m *kept) error {
+func (k *Keeper) delete(m *kept) error { return k.deleteIf(m, func() bool { return true }) }
+
+// deleteIf checks the condition under the mirror's lock.
+func (k *Keeper) deleteIf(m *kept, still func() bool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if k.find(m.ref.ID) != m {
+	if k.find(m.ref.ID) != m || !still() {
 		return nil
 	}
 	m.end()
@@ -229,9 +237,10 @@ func (k *Keeper) delete(m *kept) error {
 func (k *Keeper) Review(ctx context.Context) error {
 	var mirrors []*kept
 	var refs []mirror.Ref
+	var unused []bool // a standby that is made later may be of a will that this read is too early to show
 	for _, m := range k.all() {
 		m.mu.Lock()
-		mirrors, refs = append(mirrors, m), append(refs, m.ref)
+		mirrors, refs, unused = append(mirrors, m), append(refs, m.ref), append(unused, m.unused())
 		m.mu.Unlock()
 	}
 	standings, err := k.ask(ctx, refs)
@@ -243,9 +252,14 @@ func (k *Keeper) Review(ctx context.Context) error {
 		return errors.Join(err, trimming.Wait())
 	}
 	for i, standing := range standings {
-		if m := mirrors[i]; standing.Unwanted || !standing.Live && m.neverCame() {
+		m := mirrors[i]
+		m.noteHeir(standing.Heir)
+		switch {
+		case standing.Unwanted || !standing.Live && m.neverCame():
 			err = errors.Join(err, k.delete(m))
-		} else if standing.Live {
+		case standing.Unnamed && unused[i]:
+			err = errors.Join(err, k.deleteIf(m, m.unused))
+		case standing.Live:
 			err = errors.Join(err, k.spare(m, standing))
 		}
 	}

@@ -84,7 +84,7 @@ func (f *files) enter(number int, frame saves.Frame) error {
 	case err != nil || h.Version != formatVersion || h.ID != f.ref.ID:
 		return fleet.Refuse(fleet.Damaged, "%s does not begin as a mirror's segment does", f.segmentPath(number))
 	case first:
-		f.ref, f.state = h.Ref, h.State
+		f.ref, f.state, f.standby = h.Ref, h.State, h.Standby
 		f.state.Log, f.state.Earlier = fleet.LogAt(h.State.Log.Last), nil // those entries were in deleted segments
 	case h.Ref != f.ref || number != f.segments[len(f.segments)-1].number+1 || h.State.Hard != f.state.Hard || h.State.Log.Last != f.state.Log.Last:
 		return fleet.Refuse(fleet.Damaged, "%s does not follow from the segment before it", f.segmentPath(number))

@@ -39,6 +39,7 @@ func (m *member) controlCalls() http.Handler {
 	api.NoteSick.Handle(mux, m.noteSick)
 	api.SendClientsAway.Handle(mux, m.sendClientsAway)
 	api.NoteDown.Handle(mux, m.noteDown)
+	api.DialKeepers.Handle(mux, m.dialKeepers)
 	api.RaiseAlarm.Handle(mux, m.raiseAlarm)
 	api.ClearAlarm.Handle(mux, m.clearAlarm)
 	api.NoteDispute.Handle(mux, m.noteDispute)

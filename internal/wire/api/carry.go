@@ -13,7 +13,7 @@ var (
 	// machine, as package saves frames it. Read it with Open.
 	ReadTail = rpc.New[TailRequest, rpc.None]("agent/read-tail", pki.Operator).Short()
 	// PutTail stores a generation's whole tail for the Carry or Rewrite that follows. It is an Upload:
-	// one line of JSON, and then the stretches in order. Agents never fetch from each other.
+	// one line of JSON, and then the stretches in order.
 	PutTail = rpc.New[PutTailRequest, rpc.None]("agent/put-tail", pki.Operator).Short()
 	// Carry makes a frozen member the only voter of a new generation, in the same process. It returns
 	// when the member leads and has committed in that generation, and its new mirrors are aligned or

@@ -21,10 +21,32 @@ var (
 	ShowWill = rpc.New[message.Word, rpc.None]("agent/show-will", pki.Operator)
 	// TellHeir puts the word to an heir's agent. It returns once the heir has opened, or never will, which takes
 	// heir.Patience at most. The recovery goes on if the caller leaves, and a later call gets the same reply.
-	TellHeir = rpc.New[message.Word, message.HeirReply]("agent/word", pki.Operator)
+	TellHeir = rpc.New[message.Word, message.HeirReply]("agent/tell-heir", pki.Operator)
 	// SurveyVolume is Testify with no seal, for a survey of the ledger. It first ends the volume's tenure (rule 16).
 	SurveyVolume = rpc.New[message.VolumeRef, fleet.Testimony]("agent/survey", pki.Operator)
 )
+
+// What an heir asks of other agents. A keeper answers only the machine that the ledger has named to it as the heir's,
+// and a survivor's agent only a caller that names the survivor's present tenure.
+var (
+	// ExpectHeir changes nothing. It has a mirror's keeper learn now whether the caller may seal that mirror.
+	ExpectHeir = rpc.New[fleet.MirrorID, rpc.None]("keeper/expect-heir", pki.Agent)
+	// SealMirrorForHeir is TestifyMirror with a seal, and FreezeForHeir is Testify with a seal that spares the process.
+	SealMirrorForHeir = rpc.New[fleet.MirrorID, fleet.MirrorTestimony]("keeper/seal-for-heir", pki.Agent)
+	FreezeForHeir     = rpc.New[message.TestifyRequest, fleet.Testimony]("agent/freeze-for-heir", pki.Agent)
+	// ReadTailForHeir is ReadTail.
+	ReadTailForHeir = rpc.New[HeirsTailRequest, rpc.None]("agent/read-tail-for-heir", pki.Agent)
+)
+
+// DialKeepers has a member connect to the agents at those addresses, so that its next link to each needs no handshake.
+var DialKeepers = rpc.New[[]string, rpc.None]("member/dial-keepers", pki.Agent)
+
+// HeirsTailRequest names a stretch of one cluster's history. Tenure is that of its volume, if it is on one.
+type HeirsTailRequest struct {
+	UID     fleet.ClusterUID `json:"uid"`
+	Stretch fleet.Stretch    `json:"stretch"`
+	Tenure  fleet.Tenure     `json:"tenure,omitzero"`
+}
 
 // Survey calls SurveyVolume. An agent of release 0.1 lacks that call and can be no heir, so it is simply asked to testify.
 func Survey(ctx context.Context, c *http.Client, addr string, ref message.VolumeRef) (fleet.Testimony, error) {

@@ -117,6 +117,19 @@ func (m Method[Req, Reply]) IsMissing(ctx context.Context, c *http.Client, addr 
 	return response.StatusCode == http.StatusNotFound, response.Body.Close()
 }
 
+// Connect leaves the client with a connection to host:port, so that its next call there needs no handshake.
+func Connect(ctx context.Context, c *http.Client, addr string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+addr+"/", nil)
+	if err != nil {
+		return err
+	}
+	response, err := c.Do(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
 // Open makes the call and returns the reply as a stream, for a method served by HandleStream.
 func (m Method[Req, Reply]) Open(ctx context.Context, c *http.Client, addr string, req Req) (io.ReadCloser, error) {
 	text, err := json.Marshal(req)

@@ -1,0 +1,281 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/heir"
+	"requorum/internal/core/message"
+	"requorum/internal/wire/api"
+)
+
+// This file is the path of a recovery under a will (rule 23). Package heir makes every decision, and the agent makes the calls:
+//
+//	hearWord     waits a moment for the member's alarm, and then declines the will or begins
+//	gather       freezes the survivors and seals the mirrors, all at once, until their testimony proves an origin
+//	fetchTail    copies the entries that the heir lacks from the logs that have them
+//	carry        makes the heir the only voter of its generation, with the standbys as its mirrors
+//	open         hands it the machine's lease, once both standbys have its log
+//
+// No operator and no ledger is on that path. After any failure the heir only stops, and an operator contests the will.
+
+const (
+	// alarmPatience is how long a word waits for the member to miss its majority. A member checks for itself that its
+	// peers are silent, and the word may come before it has.
+	alarmPatience = 250 * time.Millisecond
+	// heirRetry is how soon a call that got no answer is made again.
+	heirRetry = 50 * time.Millisecond
+)
+
+// heirRun makes the calls of one recovery. agent.mu guards the Recovery.
+type heirRun struct {
+	*heir.Recovery
+	a    *agent
+	s    *slot
+	word message.Word
+	will *fleet.Will
+	// ended is closed once the reply is final.
+	ended chan struct{}
+}
+
+// useHeir returns the slot of the heir that a word names.
+func (a *agent) useHeir(word message.Word) (s *slot, release func(), _ error) {
+	if word.Record.Will == nil {
+		return nil, nil, fleet.Refuse(fleet.Invalid, "the record of %s has no will", word.Record.Spec.Name)
+	}
+	return a.use(word.Record.Will.Heir.Volume)
+}
+
+// hearWord answers once the heir has opened, or never will.
+func (a *agent) hearWord(ctx context.Context, word message.Word) (reply message.HeirReply, _ error) {
+	hurry()
+	s, release, err := a.useHeir(word)
+	if err != nil {
+		return reply, err
+	}
+	defer release()
+	a.awaitAlarm(s, word)
+	var r *heir.Recovery
+	var ended chan struct{}
+	a.locked(func() {
+		var begun bool
+		if r, begun = s.wills.Hear(word, s.alarmed()); begun {
+			s.inheriting = &heirRun{Recovery: r, a: a, s: s, word: word, will: word.Record.Will, ended: make(chan struct{})}
+			s.users++
+			go s.inheriting.run()
+		}
+		if s.inheriting != nil && s.inheriting.Recovery == r {
+			ended = s.inheriting.ended
+		}
+	})
+	if ended != nil {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return reply, ctx.Err()
+		}
+	}
+	a.locked(func() { reply = r.Reply() })
+	return reply, nil
+}
+
+// alarmed reports whether the volume's member says that it hears no majority. It needs agent.mu.
+func (s *slot) alarmed() bool {
+	return s.proc != nil && s.proc.state.Alarm && time.Since(s.proc.heard) < silentAfter
+}
+
+// awaitAlarm returns at once unless the will would be declined for want of the alarm. The word may have overtaken the
+// news of what is down, so the member is told whom to look for.
+func (a *agent) awaitAlarm(s *slot, word message.Word) {
+	limit := time.NewTimer(alarmPatience)
+	defer limit.Stop()
+	for told := false; ; told = true {
+		var news <-chan struct{}
+		a.locked(func() {
+			if s.wills.Awaits(word) && !s.alarmed() {
+				news = s.proc.nextState() // there is no tenure without a process
+			}
+		})
+		if news == nil {
+			return
+		} else if !told {
+			a.tellMembers(map[fleet.VolumeID]message.Down{s.id: {Members: word.Record.Will.Exposed()}})
+		}
+		select {
+		case <-news:
+		case <-limit.C:
+			return
+		}
+	}
+}
+
+// run does not depend on whoever brought the word.
+func (r *heirRun) run() {
+	a, began := r.a, time.Now()
+	ctx, cancel := context.WithTimeout(a.life, heir.Patience)
+	defer cancel()
+	err := r.recover(ctx)
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("it took too long: %w", err)
+	}
+	a.locked(func() {
+		if err != nil {
+			r.Fail(err.Error())
+		}
+		r.s.users--
+	})
+	close(r.ended)
+	if err != nil {
+		slog.Warn("the heir has stopped", "volume", r.s.id, "will", r.will.ID, "why", err)
+	} else {
+		slog.Info("opened under the will", "volume", r.s.id, "generation", r.will.Heir.Generation(), "took", time.Since(began))
+	}
+}
+
+func (r *heirRun) recover(ctx context.Context) error {
+	r.a.reached("will: heard")
+	carry, err := r.gather(ctx)
+	if err != nil {
+		return err
+	}
+	r.a.reached("will: decided")
+	if len(carry.Origin.Tail) > 0 {
+		if err := insist(ctx, func() error { return r.fetchTail(ctx, carry.Origin.Tail) }); err != nil {
+			return err
+		}
+	}
+	r.a.reached("will: fetched")
+	if err := r.stopped(); err != nil {
+		return err
+	}
+	state, err := r.a.carry(ctx, *carry)
+	if err != nil {
+		return err
+	}
+	r.a.reached("will: carried")
+	for !r.open(state) {
+		if err := r.stopped(); err != nil {
+			return err
+		}
+		// The member holds its answer until both standbys are aligned. A commit that its process has proved stays proved.
+		later, err := r.a.noteMirrors(ctx, message.MirrorsRequest{Identity: carry.To, Notes: carry.Mirrors})
+		if err != nil {
+			return fmt.Errorf("waiting for the standbys: %w", err)
+		} else if later == nil {
+			return errors.New("its process has ended")
+		}
+		later.Proved = state.Proved
+		state = *later
+	}
+	r.a.reached("will: opened")
+	return nil
+}
+
+// stopped returns why the recovery has ended, as it does with its tenure, or nil.
+func (r *heirRun) stopped() (err error) {
+	r.a.locked(func() {
+		if !r.Acting() {
+			err = errors.New(r.Reply().Why)
+		}
+	})
+	return err
+}
+
+// insist repeats a call until it is answered. A refusal is an answer.
+func insist(ctx context.Context, call func() error) error {
+	for {
+		if err := call(); err == nil || fleet.ReasonOf(err) != "" || !sleep(ctx, heirRetry) {
+			return err
+		}
+	}
+}
+
+// gather returns the carry as soon as the evidence proves an origin. Seals that have yet to be answered then go on.
+func (r *heirRun) gather(ctx context.Context) (*message.CarryRequest, error) {
+	type outcome struct {
+		carry *message.CarryRequest
+		err   error
+	}
+	seals := r.Seals()
+	outcomes := make(chan outcome, len(seals))
+	for _, seal := range seals {
+		go func() {
+			var carry *message.CarryRequest
+			err := insist(ctx, func() (err error) {
+				carry, err = r.seal(ctx, seal)
+				return err
+			})
+			outcomes <- outcome{carry, err}
+		}()
+	}
+	failures := errors.New("its evidence proves no origin")
+	for range seals {
+		select {
+		case o := <-outcomes:
+			if o.carry != nil {
+				return o.carry, nil
+			} else if o.err != nil {
+				failures = fmt.Errorf("%w; %w", failures, o.err)
+			}
+		case <-ctx.Done():
+			return nil, failures
+		}
+	}
+	return nil, failures
+}
+
+// seal gets one log's testimony, and returns the carry if that was the last one needed.
+func (r *heirRun) seal(ctx context.Context, seal heir.Seal) (carry *message.CarryRequest, err error) {
+	a, address := r.a, r.word.Agents[seal.Machine]
+	if seal.Mirror != nil {
+		t, err := api.SealMirrorForHeir.Call(ctx, a.sharer.client, address, seal.Mirror.ID)
+		if err == nil {
+			a.locked(func() { carry = r.MirrorTestified(t, time.Now()) })
+		}
+		return carry, err
+	}
+	var t fleet.Testimony
+	if seal.Machine == a.machine {
+		t, err = a.freezeForHeir(ctx, *seal.Volume)
+	} else {
+		t, err = api.FreezeForHeir.Call(ctx, a.sharer.client, address, *seal.Volume)
+	}
+	if err == nil {
+		a.locked(func() { carry = r.Testified(t, time.Now()) })
+	}
+	return carry, err
+}
+
+// fetchTail stores the tail on the heir's volume, as an operator's PutTail does (rule 14).
+func (r *heirRun) fetchTail(ctx context.Context, tail []fleet.Stretch) error {
+	var parts []io.Reader
+	for _, at := range tail {
+		req := api.HeirsTailRequest{UID: r.will.Heir.UID, Stretch: at, Tenure: r.will.Voter(at.Volume).Tenure}
+		entries, err := api.ReadTailForHeir.Open(ctx, r.a.sharer.client, r.word.Agents[at.Machine], req)
+		if err != nil {
+			return fmt.Errorf("reading the entries after %v on %s: %w", at.After, at.Machine, err)
+		}
+		defer entries.Close()
+		parts = append(parts, entries)
+	}
+	return r.a.storeTail(ctx, api.PutTailRequest{To: r.will.Heir, After: tail[0].After, Last: tail[len(tail)-1].Last}, io.MultiReader(parts...))
+}
+
+// open opens the heir's gate if it may. The volume has no copy of a record that shows its generation yet: the operator
+// that records the recovery brings that.
+func (r *heirRun) open(state message.MemberState) (opens bool) {
+	r.a.locked(func() {
+		if opens = r.Leads(&state); opens {
+			r.s.opened = r.will.Heir
+		}
+	})
+	if opens {
+		r.a.spreadLease(r.will.Heir)
+	}
+	return opens
+}

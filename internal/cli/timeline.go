@@ -14,6 +14,7 @@ import (
 var stageMeanings = map[fleet.Stage]string{
 	fleet.StageLastHeard: "the lost machines were last heard",
 	fleet.StageVerdict:   "the operators took their rack or zone for down",
+	fleet.StageInvoked:   "the ledger had put its will in effect",
 	fleet.StageLooked:    "the survivors had been read, and showed no quorum",
 	fleet.StageClosed:    "the ledger had closed the old generation",
 	fleet.StageSealed:    "enough copies had been sealed and read",

@@ -152,6 +152,10 @@ type cache struct {
 	adoption atomic.Int64
 	opened   map[fleet.ClusterUID]fleet.Generation
 	settings fleet.Settings
+	// settingsAt is the version of the settings.
+	settingsAt Version
+	// verdicts have been applied to the records. They are replaced, never changed.
+	verdicts placeVerdicts
 	// fleetVersion is raised before any record is shown that may have its fields.
 	fleetVersion knownVersion
 	// lost has the keys under lostPrefix.
@@ -285,9 +289,15 @@ func (c *cache) load(ctx context.Context, server *etcdserver.EtcdServer) (int64,
 	if err != nil {
 		return 0, err
 	}
+	verdictsAt := oneKey(verdictsKey)
+	verdictsAt.Revision, verdictsAt.Serializable = at.Revision, true
+	verdicts, err := server.Range(ctx, verdictsAt)
+	if err != nil {
+		return 0, err
+	}
 	// Everything is deleted and put back in one step, so that readers see no gap.
 	events := c.deleteAll()
-	for _, kv := range slices.Concat(clusters.Kvs, settings.Kvs, lost.Kvs) {
+	for _, kv := range slices.Concat(clusters.Kvs, settings.Kvs, lost.Kvs, verdicts.Kvs) {
 		events = append(events, &mvccpb.Event{Kv: kv})
 	}
 	c.adoption.Store(0)
@@ -303,7 +313,10 @@ func (c *cache) forget() {
 }
 
 func (c *cache) deleteAll() []*mvccpb.Event {
-	events := []*mvccpb.Event{{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(settingsKey)}}}
+	events := []*mvccpb.Event{
+		{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(settingsKey)}},
+		{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(verdictsKey)}},
+	}
 	c.mu.RLock()
 	for name := range c.records {
 		events = append(events, &mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(clusterKey(name))}})
@@ -321,6 +334,10 @@ func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events
 	if err != nil {
 		return errors.Join(errUnreadable, err)
 	}
+	verdicts, err := c.applyVerdicts(events, changed)
+	if err != nil {
+		return errors.Join(errUnreadable, err)
+	}
 	if settings != nil {
 		c.fleetVersion.raise(settings.Version)
 	}
@@ -330,7 +347,7 @@ func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events
 	}
 
 	c.mu.Lock()
-	c.withheld = withheld
+	c.withheld, c.verdicts = withheld, verdicts
 	c.noteLost(events)
 	visited := c.order
 	for name, r := range changed {
@@ -352,7 +369,7 @@ func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events
 		}
 	}
 	if settings != nil {
-		c.settings, c.list.stale = *settings, true
+		c.settings, c.settingsAt, c.list.stale = *settings, Version(lastOf(events, settingsKey).Kv.ModRevision), true
 	}
 	if settings != nil && source != nil {
 		c.setRevoked(settings.Revoked)

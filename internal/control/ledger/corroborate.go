@@ -190,7 +190,7 @@ func (s *Store) holdIfContradicted(ctx context.Context, id fleet.Identity) error
 func (s *Store) hold(ctx context.Context, r Record, why string) error {
 	slog.Warn("a cluster is held until its volumes have been read", "cluster", r.Spec.Name, "why", why)
 	r.Contradict(why)
-	_, err := s.swap(ctx, clusterKey(r.Spec.Name), r.Version, r.Cluster, new(pb.TxnRequest))
+	_, err := s.swapRecord(ctx, r, new(pb.TxnRequest))
 	return err
 }
 

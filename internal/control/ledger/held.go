@@ -155,7 +155,14 @@ func (h *held) awaitAnswer(ctx context.Context, server *etcdserver.EtcdServer, r
 // awaitPlaces tries the places first, if they may be too few for a decision. One that is on record and can't take
 // effect keeps its cluster's record from any other change.
 func (s *Store) awaitPlaces(ctx context.Context, r Record) error {
-	if was, _ := s.Peek(r.Spec.Name); !s.held.thin.Load() || !r.NeedsHeldFloor(was.Cluster) {
+	if was, _ := s.Peek(r.Spec.Name); !r.NeedsHeldFloor(was.Cluster) {
+		return nil
+	}
+	return s.awaitEnoughPlaces(ctx)
+}
+
+func (s *Store) awaitEnoughPlaces(ctx context.Context) error {
+	if !s.held.thin.Load() {
 		return nil
 	}
 	revision := s.cache.version()

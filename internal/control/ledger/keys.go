@@ -43,4 +43,6 @@ var fates = map[string]fate{
 	holdersKey: dropped,
 	heirsKey:   dropped,
 	anchorKey:  dropped,
+
+	verdictsKey: dropped, // every record is written anew, with the verdicts applied
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
@@ -89,15 +90,29 @@ func (s *Store) readFor(ctx context.Context, o fleet.Order, keys ...string) (*pb
 	return found, isAt(settingsKey, version), err
 }
 
+// subjectOf decodes what an order is about. A record has the verdicts applied, as in any other read.
+func subjectOf[T any](s *Store, kvs, verdicts []*mvccpb.KeyValue) (T, Version, error) {
+	value, version, err := firstOf[T](s, kvs)
+	if c, isRecord := any(&value).(*fleet.Cluster); isRecord && err == nil {
+		r, err := afterStored(Record{*c, version}, verdicts)
+		*c = r.Cluster
+		return value, r.Version, err
+	}
+	return value, version, err
+}
+
 func enact[T any](ctx context.Context, s *Store, given fleet.Order, key string,
 	change func(*T, *fleet.Order) (bool, error), write func(T, Version, *pb.TxnRequest) (Version, error),
 ) (none T, _ Version, _ error) {
 	for range maxSwaps {
-		found, stillAllowed, err := s.readFor(ctx, given, key, ticketsPrefix+key, eventsPrefix+key)
+		found, stillAllowed, err := s.readFor(ctx, given, key, ticketsPrefix+key, eventsPrefix+key, verdictsKey)
 		if err != nil {
 			return none, 0, err
 		}
-		value, version, err := firstOf[T](s, found.Responses[0].GetResponseRange().Kvs)
+		stored := func() (T, Version, error) {
+			return subjectOf[T](s, found.Responses[0].GetResponseRange().Kvs, found.Responses[3].GetResponseRange().Kvs)
+		}
+		value, version, err := stored()
 		if err != nil {
 			return none, 0, err
 		}
@@ -114,7 +129,7 @@ func enact[T any](ctx context.Context, s *Store, given fleet.Order, key string,
 		case changed && last.Overtaken(o):
 			return none, 0, fleet.Refuse(fleet.Mismatch, "a later order got to the ledger's %s first, and stands: give this one again if it is still wanted", key)
 		case last.Latest(o) >= o.Ticket, !changed && len(o.About) == 0:
-			return firstOf[T](s, found.Responses[0].GetResponseRange().Kvs)
+			return stored()
 		case changed && restate.RebuiltBetween(int64(o.Ticket), found.Header.Revision): // later tickets may have been lost
 			return none, 0, errRebuiltSince
 		}

@@ -163,14 +163,18 @@ func (s *Store) Get(ctx context.Context, name fleet.ClusterName) (Record, error)
 	if err := s.corroborate(ctx); err != nil {
 		return Record{}, err
 	}
-	kvs, err := s.read(ctx, oneKey(clusterKey(name)))
+	found, _, err := s.write(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{rangeOp(oneKey(clusterKey(name))), rangeOp(oneKey(verdictsKey))}})
 	if err != nil {
 		return Record{}, err
 	}
+	kvs := found.Responses[0].GetResponseRange().Kvs
 	if len(kvs) == 0 {
 		return Record{}, fleet.Refuse(fleet.NotFound, "there is no cluster named %q", name)
 	}
 	r, err := recordOf(kvs[0])
+	if err == nil {
+		r, err = afterStored(r, found.Responses[1].GetResponseRange().Kvs)
+	}
 	if err == nil {
 		err = s.learnFleetVersion(ctx)
 	}
@@ -235,7 +239,7 @@ func (s *Store) put(ctx context.Context, r Record, cert *fleet.Certificate, also
 		}
 		also.Success = append(also.Success, lapsed...)
 	}
-	version, err := s.swap(ctx, clusterKey(name), r.Version, r.Cluster, also)
+	version, err := s.swapRecord(ctx, r, also)
 	if err != nil {
 		return Record{}, err
 	}
@@ -297,12 +301,18 @@ func (s *Store) markLapsed(ctx context.Context, c fleet.Cluster) (writes []*pb.R
 
 // swap writes data to a key that is at the given version, together with the rest of txn.
 func (s *Store) swap(ctx context.Context, key string, from Version, data any, txn *pb.TxnRequest) (Version, error) {
+	txn.Compare = append(txn.Compare, isAt(key, from))
+	return s.replace(ctx, key, from, data, txn)
+}
+
+// replace is swap for a txn whose comparisons already show that the key has not changed since that version.
+func (s *Store) replace(ctx context.Context, key string, from Version, data any, txn *pb.TxnRequest) (Version, error) {
 	write := rand.Text()
 	value, err := encode(s.FleetVersion().Form(data), write)
 	if err != nil {
 		return 0, err
 	}
-	txn.Compare, txn.Success = append(txn.Compare, isAt(key, from)), append(txn.Success, putOp(key, value))
+	txn.Success = append(txn.Success, putOp(key, value))
 	switch outcome := s.commit(ctx, key, txn); {
 	case outcome.err != nil:
 		return 0, outcome.err

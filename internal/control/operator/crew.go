@@ -157,6 +157,9 @@ func (c *crew) consider(name fleet.ClusterName, why cause, mayHold bool) (held b
 		return false
 	}
 	r, ok := c.o.store.Peek(name)
+	if ok && c.o.heralds.holds(r) {
+		return false
+	}
 	if ok && mayHold && c.turns.holdRepairs(c.heldSince) > 0 && (why&grave == 0 || !c.urgent(r.Cluster)) {
 		return true // a zone's loss wakes every cluster, and a worker for each would crowd out the few that are down
 	}
@@ -174,8 +177,13 @@ func (c *crew) hire(r *fleet.Cluster) {
 	c.mu.Lock()
 	c.workers[name] = w
 	c.mu.Unlock()
+	start, errand := reconcile.Start{}, c.o.heralds.outcome(r)
+	if errand != nil {
+		start.Heir = errand.reply
+		w.noteWord(r, errand.sent, errand.answered)
+	}
 	work := func() {
-		w.run(c.ctx, reconcile.Start{})
+		w.run(c.ctx, start)
 		w.recovered()
 		w.countGate(false)
 		c.mu.Lock()
@@ -189,7 +197,7 @@ func (c *crew) hire(r *fleet.Cluster) {
 	}
 	c.steady.Store(false) // sooner than the next review would
 	c.turns.noteHurry()
-	w.countGate(true)
+	w.countGate(!errand.opened())
 	now := time.Now()
 	c.turns.line.add(&ticket{Request: reconcile.NeedOf(r, true, true, now, now), resource: recovering, start: func(release func()) {
 		w.recovered = release
@@ -211,5 +219,5 @@ func (c *crew) mayWork(r fleet.Cluster) bool {
 
 // urgent reports whether the cluster can't take writes without the operator.
 func (c *crew) urgent(r fleet.Cluster) bool {
-	return r.Phase != fleet.Open || c.o.hints.survey(r).Urgent()
+	return r.Phase != fleet.Open || r.Will.Unsettled() || c.o.hints.survey(r).Urgent()
 }

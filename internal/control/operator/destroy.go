@@ -63,7 +63,7 @@ func (o *Operator) listFound(ctx context.Context, keeper fleet.MachineID, ref mi
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	t, err := api.TestifyMirror.Call(ctx, o.Agents, o.hints.machine(keeper).Agent, message.TestifyMirrorRequest{ID: ref.ID})
-	if err != nil {
+	if err != nil || t.Unused { // a standby that no will names any more has nothing to account for
 		return err
 	}
 	var record ledger.Record

@@ -128,6 +128,7 @@ func (l *listener) agree(ctx context.Context, now time.Time) {
 		return
 	}
 	l.fell.Store(&now)
+	l.o.heralds.giveVerdict(ctx, judge.Down())
 	l.o.crew.turns.noteHurry()
 	notify(l.recount)
 	notify(l.sweep)

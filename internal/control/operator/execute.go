@@ -26,6 +26,10 @@ func (o *Operator) execute(ctx context.Context, s *plan.Step, r *reconcile.Recor
 		if err == nil && s.EndingOf != 0 {
 			found.Mirror.Ending, err = o.endingOf(ctx, r.Cluster, s.EndingOf)
 		}
+	case s.Standby != nil:
+		found.Mirror, err = pointer(api.MakeStandby.Call(ctx, o.Agents, agent, *s.Standby))
+	case s.Word != nil:
+		found.Heir, err = pointer(api.TellHeir.Call(ctx, o.Agents, agent, *s.Word))
 	case s.DeleteMirror != "":
 		_, err = api.DeleteMirror.Call(ctx, o.Agents, agent, s.DeleteMirror)
 	case s.NoteMirrors != nil:

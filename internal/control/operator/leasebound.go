@@ -19,6 +19,11 @@ func (o *Operator) raiseLeaseBound(ctx context.Context, req api.LeaseBound) (non
 		return none, fleet.Refuse(fleet.Mismatch, "%s does not have the volume %s", caller, req.Identity.Volume)
 	}
 	read, err := o.store.Get(ctx, name)
+	if err == nil && read.Will.At(fleet.WillInEffect) && read.Will.Heir == req.Identity { // it serves, and is about to be recorded
+		if err = o.store.AwaitGeneration(ctx, name, req.Identity.Generation()); err == nil {
+			read, err = o.store.Get(ctx, name)
+		}
+	}
 	if err != nil {
 		return none, err
 	}

@@ -38,8 +38,11 @@ func (o *Operator) judgeMirrors(ctx context.Context, refs []mirror.Ref) ([]mirro
 					standings[i].Agents = append(standings[i].Agents, agent)
 				}
 			}
+		} else if r.Will.HasStandby(ref.ID, keeper) {
+			standings[i] = o.store.JudgeMirror(o.hints.floorsOf, keeper, ref).ReachingBackTo(o.archiving(&r.Cluster).Spares())
 		} else {
 			standings[i] = o.judgeUnlisted(ctx, keeper, ref)
+			standings[i].Unnamed = o.store.JudgeMirror(o.hints.floorsOf, keeper, ref).Unnamed
 		}
 	}
 	return standings, nil
@@ -49,6 +52,9 @@ func (o *Operator) judgeMirrors(ctx context.Context, refs []mirror.Ref) ([]mirro
 func (o *Operator) mayBeNew(ref mirror.Ref) bool {
 	r, _ := o.store.Peek(ref.Of.Volume.Cluster())
 	m := r.Mirror(ref.ID)
+	if m == nil && r.Will.At(fleet.WillDrafted, fleet.WillMade) && r.Will.Heir == ref.Of {
+		return false
+	}
 	return m == nil || m.State == fleet.Attaching
 }
 
@@ -63,7 +69,7 @@ func (o *Operator) surroundings(seen *plan.Observation) {
 	seen.Remainder, seen.Booked = picture.remainder, o.inventory.rooms.bookings()
 	seen.Policy = plan.Policy{Lease: max(o.Lease, settings.LongestLease), Clocks: o.Clocks, Mirror: settings.Mirror, Cold: o.Cold, Clusters: o.store.Count()}
 	seen.Policy.Retention, seen.Policy.Rebalance = o.Backups.request(seen.Cluster).Retain, settings.Policy().Rebalance
-	seen.Policy.Version = o.store.FleetVersion()
+	seen.Policy.Version, seen.Policy.Wills = o.store.FleetVersion(), o.Wills
 	seen.Wardens = o.wardens.of(seen.Cluster.UID)
 	// The ledger outlives that zone if an operator elsewhere can seal the store, and take it over.
 	_, unsealable := o.backups.Conditional()
@@ -72,14 +78,15 @@ func (o *Operator) surroundings(seen *plan.Observation) {
 	}
 }
 
-// mirrorVerdict is plan.MirrorsDue of one version of a record, under one policy.
+// mirrorVerdict is what mirrorsDue found of one version of a record, under one policy and version of the fleet.
 type mirrorVerdict struct {
 	version ledger.Version
 	policy  fleet.MirrorPolicy
+	release fleet.Version
 	due     bool
 }
 
-// mirrorsDue reports whether a cluster's mirrors are not those that it should have. Every listing asks
+// mirrorsDue reports whether a cluster's mirrors or its will are not those that it should have. Every listing asks
 // that of every cluster, so the answer is kept until its record or a machine changes.
 func (o *Operator) mirrorsDue(c fleet.Cluster) bool {
 	verdicts, name := o.hints.picture.Load().verdicts, c.Spec.Name
@@ -87,15 +94,15 @@ func (o *Operator) mirrorsDue(c fleet.Cluster) bool {
 		return false // no machine is known yet
 	}
 	if kept, ok := verdicts.Load(name); ok {
-		if v := kept.(mirrorVerdict); v.version == o.store.CachedVersion(name) && v.policy == o.store.CachedSettings().Mirror {
+		if v := kept.(mirrorVerdict); v.version == o.store.CachedVersion(name) && v.policy == o.store.CachedSettings().Mirror && v.release == o.store.FleetVersion() {
 			return v.due
 		}
 	}
 	r, _ := o.store.Peek(name)
 	seen := plan.Observation{Cluster: r.Cluster}
 	o.surroundings(&seen)
-	due, err := contain(slog.With("cluster", name), func() bool { return plan.MirrorsDue(seen) })
-	verdicts.Store(name, mirrorVerdict{r.Version, seen.Policy.Mirror, due || err != nil})
+	due, err := contain(slog.With("cluster", name), func() bool { return plan.MirrorsDue(seen) || plan.WillDue(seen) })
+	verdicts.Store(name, mirrorVerdict{r.Version, seen.Policy.Mirror, seen.Policy.Version, due || err != nil})
 	return due || err != nil
 }
 

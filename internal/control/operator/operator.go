@@ -74,7 +74,7 @@ type Config struct {
 	Installation string
 
 	// These turn one mechanism off each, to measure what it is worth. None affects safety.
-	NoAdmission, NoShares, Cold bool
+	NoAdmission, NoShares, Wills, Cold bool
 }
 
 // Resident is a Scheduler that runs inside the operator, and keeps its records in the ledger.
@@ -109,6 +109,7 @@ type Operator struct {
 	peers     *peers
 	queues    *queues
 	crew      *crew
+	heralds   *heralds
 	wardens   wardens
 	releases  upgrade.Watch
 	visits    visits
@@ -150,7 +151,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	o.releases = upgrade.Watch{Self: o.id, Peers: cfg.Peers, Ledger: o.store, Scheduler: cfg.Scheduler, Agents: cfg.Agents, Operators: rpc.NewClient(cfg.Credentials, pki.Operator)}
-	o.crew = newCrew(ctx, o)
+	o.crew, o.heralds = newCrew(ctx, o), newHeralds(o)
 	o.inventory = newInventory(cfg.Scheduler, o.store.Each, o.crew.wake)
 	o.inventory.shown = o.store.ObserveVolumes
 	o.hints = newHints(o, o.store.Observe)
@@ -158,6 +159,7 @@ func Run(ctx context.Context, cfg Config) error {
 	o.listener = newListener(o)
 	o.store.Heed(o.listener.holderDown)
 	o.queues = newQueues(o.peers.rivals, cfg.NoAdmission)
+	o.store.OnChange(o.heralds.noteChange)
 	o.store.OnChange(o.crew.nudge)
 	go o.keepBooking(ctx)
 

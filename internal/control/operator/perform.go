@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
@@ -151,7 +152,7 @@ func (w *worker) note(ctx context.Context, effect reconcile.Effect) bool {
 		}
 		if cmp.Or(e.Decision.Record, &e.Seen.Cluster).Phase == fleet.Open {
 			w.recovered() // or it can't be recovered hot
-			if e.Seen.Cluster.Phase == fleet.Open && w.stages == nil {
+			if e.Seen.Cluster.Phase == fleet.Open && w.stages == nil && !cmp.Or(e.Decision.Record, &e.Seen.Cluster).Will.Unsettled() {
 				w.countGate(false) // no gate is about to open
 			}
 		}
@@ -186,6 +187,9 @@ func (w *worker) recorded(ctx context.Context, before, after *reconcile.Record) 
 			w.o.inventory.forget(r.Volume)
 		}
 	}
+	if after.Will.At(fleet.WillMade) && !before.Will.At(fleet.WillMade) {
+		go w.o.showWill(ctx, &after.Cluster)
+	}
 	w.o.archiveUpToMirrors(before.Cluster, after.Cluster)
 	if after.Opened != before.Opened {
 		w.o.hints.pruneFloors(after.Cluster)
@@ -197,6 +201,10 @@ func (w *worker) stepEnded(ctx context.Context, e reconcile.StepEnded) {
 	if e.Err != nil {
 		w.log.Warn("failed", "step", e.Step.String(), "took", e.Took, "error", e.Err)
 		return
+	}
+	if e.Step.Word != nil {
+		w.countGate(false)
+		w.noteWord(&e.Record.Cluster, time.Now().Add(-e.Took), time.Now())
 	}
 	if e.Step.Renew {
 		w.countGate(false)

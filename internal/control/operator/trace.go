@@ -22,6 +22,13 @@ type stages map[fleet.Stage]time.Time
 
 // noteStage takes the times of a decision and of its write to the ledger.
 func (w *worker) noteStage(before, after *fleet.Cluster, decidedAt time.Time) {
+	if before.Will.At(fleet.WillInEffect) && !after.Will.At(fleet.WillInEffect) {
+		if after.Opened == before.Opened { // the heir has not recovered it
+			w.stages = nil
+		} else if w.stages != nil {
+			w.stages[fleet.StageOpened] = time.Now()
+		}
+	}
 	if before.Phase == after.Phase || before.Opened == 0 { // a new cluster is not recovered from anything
 		return
 	}
@@ -36,6 +43,14 @@ func (w *worker) noteStage(before, after *fleet.Cluster, decidedAt time.Time) {
 		s[fleet.StageSealed], s[fleet.StageDecided] = decidedAt, now
 	case after.Phase == fleet.Open:
 		s[fleet.StageStarted], s[fleet.StageOpened] = decidedAt, now
+	}
+}
+
+// noteWord takes when the word of a will was sent, and when the heir first answered.
+func (w *worker) noteWord(c *fleet.Cluster, sent, answered time.Time) {
+	if w.stages[fleet.StageInvoked].IsZero() && c.Will.At(fleet.WillInEffect) {
+		w.stages = stages{fleet.StageInvoked: sent, fleet.StageServing: answered}
+		w.noteLoss(c, sent)
 	}
 }
 
@@ -63,7 +78,9 @@ func (w *worker) endStages(ctx context.Context, c *fleet.Cluster) {
 	if w.stages = nil; s[fleet.StageOpened].IsZero() {
 		return
 	}
-	s[fleet.StageServing] = time.Now()
+	if s[fleet.StageServing].IsZero() {
+		s[fleet.StageServing] = time.Now()
+	}
 	t := fleet.Timeline{UID: c.UID, Generation: c.Generation, By: w.o.id}
 	for _, stage := range fleet.Stages {
 		if at, known := s[stage]; known {
@@ -71,7 +88,8 @@ func (w *worker) endStages(ctx context.Context, c *fleet.Cluster) {
 		}
 	}
 	slices.SortStableFunc(t.Stages, func(a, b fleet.StageEnd) int { return a.At.Compare(b.At) })
-	w.log.Info("recovered", "generation", c.Generation, "hot", c.Origin.Hot, "looks", w.looks, "took", time.Since(t.Stages[0].At))
+	w.log.Info("recovered", "generation", c.Generation, "hot", c.Origin.Hot, "byWill", !s[fleet.StageInvoked].IsZero(), "looks", w.looks,
+		"took", s[fleet.StageServing].Sub(t.Stages[0].At))
 	go w.o.keepTimeline(ctx, w.name, t)
 }
 

@@ -69,6 +69,8 @@ type Survey struct {
 
 	phase fleet.Phase
 	hot   bool
+	// willInEffect is set while all depends on the heir's answer.
+	willInEffect bool
 	// suspect counts the voters on such machines, and running the others that have a process.
 	suspect, running int
 	// inSick counts the voters in sick places.
@@ -116,6 +118,8 @@ func (s Survey) ExpectsAlarm() bool {
 // Hurried reports whether the reports already say what a look would learn by waiting for suspect machines.
 func (s Survey) Hurried() bool {
 	switch {
+	case s.willInEffect:
+		return true
 	case s.phase == fleet.Opening:
 		return s.hot
 	case s.phase == fleet.Closing:
@@ -128,7 +132,7 @@ func (s Survey) Hurried() bool {
 
 // SurveyOf sums up the sightings of a cluster's voters.
 func SurveyOf(c fleet.Cluster, sight Sight) Survey {
-	s, bounded := Survey{phase: c.Phase, hot: c.Origin.Hot}, 0
+	s, bounded := Survey{phase: c.Phase, hot: c.Origin.Hot, willInEffect: c.Will.At(fleet.WillInEffect)}, 0
 	var halted []fleet.VolumeID
 	var ledFromUnwell, heirs bool
 	for _, m := range c.Members {

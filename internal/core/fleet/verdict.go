@@ -5,13 +5,14 @@ import (
 	"time"
 )
 
-// VerdictNumber is a verdict's place in the fleet's one sequence of them.
-type VerdictNumber uint64
+// VerdictNumber is the ledger's revision at which a verdict was written. The versions of records are revisions too, so a
+// record includes exactly the verdicts whose numbers are not above its version.
+type VerdictNumber int64
 
 // PlaceVerdict is one write of the ledger that lists every place which is down now. It puts each will that covers
 // that loss into effect, with no write of any cluster's record (rule 24).
 type PlaceVerdict struct {
-	Number VerdictNumber `json:"number"`
+	Number VerdictNumber `json:"number,omitzero"`
 	At     time.Time     `json:"at"`
 	// Down has the paths of the zones, racks and machines.
 	Down []string `json:"down"`
@@ -19,22 +20,27 @@ type PlaceVerdict struct {
 
 // Takes reports whether a site is in any place that is down.
 func (v PlaceVerdict) Takes(s Site) bool {
-	places := s.Places()
-	return slices.ContainsFunc(places[:], func(p Place) bool { return slices.Contains(v.Down, p.Path()) })
-}
-
-// After returns a stored record with the verdicts applied that it does not include yet, which must be in order. Nobody may
-// read a record in any other way, and a swap must fail if a verdict has come since its read.
-func (c Cluster) After(verdicts ...PlaceVerdict) Cluster {
-	for _, v := range verdicts {
-		if !c.Will.At(WillDrafted, WillMade) || v.Number <= c.Will.Heard {
-			continue
-		}
-		c.Will = new(*c.Will)
-		c.Will.Heard = v.Number
-		if c.Will.At(WillMade) && c.WillStands() && !c.Pause.Active(v.At) && c.Will.Covers(v.Takes) {
-			c.Will.Stage = WillInEffect
+	for _, place := range s.Places() {
+		if slices.Contains(v.Down, place.Path()) {
+			return true
 		}
 	}
-	return c
+	return false
+}
+
+// Invokes reports whether the verdict would put a record's will in effect.
+func (v PlaceVerdict) Invokes(c *Cluster) bool {
+	return c.Will.At(WillMade) && c.Will.Covers(v.Takes) && c.WillStands() && !c.Pause.Active(v.At)
+}
+
+// After applies the verdicts, which must be in order, to a record that was stored at a version. Nobody may read a record in
+// any other way. A verdict that changes the record becomes its version, so that a swap from an earlier read fails.
+func (c Cluster) After(version VerdictNumber, verdicts ...PlaceVerdict) (Cluster, VerdictNumber) {
+	for _, v := range verdicts {
+		if v.Number > version && v.Invokes(&c) {
+			c.StageWill(WillInEffect)
+			version = v.Number
+		}
+	}
+	return c, version
 }

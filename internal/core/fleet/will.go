@@ -51,8 +51,6 @@ type Will struct {
 	Mirrors []WillMirror `json:"mirrors,omitempty"`
 	// Standbys are two empty mirrors for the heir in its own generation.
 	Standbys []WillMirror `json:"standbys"`
-	// Heard is the last verdict that the record includes.
-	Heard VerdictNumber `json:"heard,omitempty"`
 }
 
 // WillVoter is a voter as a will knows it.
@@ -86,6 +84,9 @@ func (w *Will) Voter(v VolumeID) (none WillVoter) {
 	}
 	return none
 }
+
+// HeirsMachine is where the heir runs.
+func (w *Will) HeirsMachine() MachineID { return w.Voter(w.Heir.Volume).Site.Machine }
 
 // HasStandby reports whether there is a will, and it names that standby on that keeper.
 func (w *Will) HasStandby(id MirrorID, keeper MachineID) bool {

@@ -33,6 +33,12 @@ func verdictOn(number VerdictNumber, down ...string) PlaceVerdict {
 	return PlaceVerdict{Number: number, At: time.Unix(10, 0), Down: down}
 }
 
+// after applies verdicts to a record that was stored before them all.
+func after(c Cluster, verdicts ...PlaceVerdict) Cluster {
+	c, _ = c.After(0, verdicts...)
+	return c
+}
+
 func TestAVerdictPutsInEffectOnlyAWillThatCoversIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		down     []string
@@ -47,7 +53,7 @@ func TestAVerdictPutsInEffectOnlyAWillThatCoversIt(t *testing.T) {
 		"the majority and a keeper":  {[]string{"zone/z0", "machine/k"}, false},
 	} {
 		stored := willed()
-		require.Equal(t, test.inEffect, stored.After(verdictOn(1, test.down...)).Will.At(WillInEffect), name)
+		require.Equal(t, test.inEffect, after(stored, verdictOn(1, test.down...)).Will.At(WillInEffect), name)
 		require.Equal(t, willed(), stored, "reading changes no stored record")
 	}
 }
@@ -68,22 +74,22 @@ func TestNoVerdictPutsInEffectAWillThatDoesNotStand(t *testing.T) {
 	} {
 		c := willed()
 		change(&c)
-		require.False(t, c.After(verdictOn(1, "zone/z0")).Will.Unsettled(), name)
+		require.False(t, after(c, verdictOn(1, "zone/z0")).Will.Unsettled(), name)
 	}
 }
 
-func TestAVerdictCountsOnce(t *testing.T) {
-	c := willed()
-	c.Pause = &Pause{Until: time.Unix(11, 0)}
-	c = c.After(verdictOn(1, "zone/z0"))
-	c.Pause = nil
-	require.True(t, c.After(verdictOn(1, "zone/z0")).Will.At(WillMade), "it came in the pause")
-	require.True(t, c.After(verdictOn(1, "zone/z0"), verdictOn(2, "zone/z0"), verdictOn(3, "zone/z1")).Will.At(WillInEffect))
+func TestOnlyALaterVerdictCountsAndItBecomesTheVersion(t *testing.T) {
+	c, version := willed().After(7, verdictOn(5, "zone/z0"), verdictOn(8, "zone/z1"))
+	require.True(t, c.Will.At(WillMade), "the record was written after the first")
+	require.EqualValues(t, 7, version)
+	c, version = willed().After(7, verdictOn(8, "zone/z1"), verdictOn(9, "zone/z0"), verdictOn(10, "zone/z0"))
+	require.True(t, c.Will.At(WillInEffect))
+	require.EqualValues(t, 9, version)
 }
 
 func TestAWillInEffectExplainsOnlyWhatItsHeirMayDo(t *testing.T) {
 	made := willed()
-	inEffect, heir := made.After(verdictOn(1, "zone/z0")), made.Will.Heir
+	inEffect, heir := after(made, verdictOn(1, "zone/z0")), made.Will.Heir
 	for name, test := range map[string]struct {
 		marks     Marks
 		explained bool
@@ -100,7 +106,7 @@ func TestAWillInEffectExplainsOnlyWhatItsHeirMayDo(t *testing.T) {
 }
 
 func TestAnyCloseOfAWillInEffectClosesTheHeirsGenerationToo(t *testing.T) {
-	c := willed().After(verdictOn(1, "zone/z0"))
+	c := after(willed(), verdictOn(1, "zone/z0"))
 	heir := c.Will.Heir
 	c.CloseForDeletion()
 	require.Equal(t, []Generation{2, 1, 3}, []Generation{c.Generation, c.Seated(), c.NextGeneration()})

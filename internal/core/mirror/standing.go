@@ -45,6 +45,12 @@ func (s Standing) ArchivedThrough(end fleet.Index) Standing {
 	return s
 }
 
+// ReachingBackTo returns the standing of a standby, which must begin no later than the archive ends (rule 15).
+func (s Standing) ReachingBackTo(end fleet.Index) Standing {
+	s.From = min(s.From, end)
+	return s
+}
+
 // Raised returns the standing by later floors of the same members. One that has left since only keeps more.
 func (s Standing) Raised(floors fleet.Floors) Standing {
 	archived := s.Drops(false)

@@ -59,14 +59,24 @@ func (p *planner) settleWill(heard map[fleet.VolumeID]Seen) (only bool) {
 	return false
 }
 
+// WordOf returns the word of a record's will, and whether its heir may be told to act on it. That depends on the record
+// alone: a verdict on the majority's place says nothing of whether the will still stands (rule 24).
+func WordOf(c *fleet.Cluster, floors fleet.Floors, machines map[fleet.MachineID]Machine) (word message.Word, inEffect bool) {
+	if c.Will == nil {
+		return word, false
+	}
+	word = message.Word{Record: *c, Floors: floors, Agents: map[fleet.MachineID]string{}}
+	for _, id := range c.Will.Machines() {
+		word.Agents[id] = machines[id].Agent
+	}
+	return word, c.Will.At(fleet.WillInEffect)
+}
+
 func (p *planner) sendWord() {
 	w := p.next.Will
-	word := &message.Word{Record: p.next.Clone(), Floors: p.Floors, Agents: map[fleet.MachineID]string{}}
+	word, _ := WordOf(new(p.next.Clone()), p.Floors, p.Machines)
 	word.DownSince = cmp.Or(p.Cluster.DownSince, p.Outage.Began(p.began(Condition{timer: down})))
-	for _, id := range w.Machines() {
-		word.Agents[id] = p.Machines[id].Agent
-	}
-	p.do(w.Heir.Volume, admission.Down, Step{Machine: w.Voter(w.Heir.Volume).Site.Machine, Word: word})
+	p.do(w.Heir.Volume, admission.Down, Step{Machine: w.HeirsMachine(), Word: &word})
 	p.conclude("The cluster's will is in effect, and %s may recover it.", w.Heir.Volume)
 }
 
@@ -86,7 +96,7 @@ func (p *planner) awaitHeir() {
 		p.conclude("%s has declined the will, since it hears a majority.", w.Heir.Volume)
 	case reply.Stage == message.HeirFailed:
 		p.contest("The heir has stopped (" + reply.Why + ")")
-	case overdue, p.Machines[w.Voter(w.Heir.Volume).Site.Machine].Silent:
+	case overdue, p.Machines[w.HeirsMachine()].Silent:
 		p.contest("The heir does not answer")
 	default:
 		p.sendWord()

@@ -1,8 +1,9 @@
 package plan
 
 import (
-	"cmp"
+	"maps"
 	"slices"
+	"strconv"
 
 	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
@@ -141,22 +142,35 @@ func (p *planner) majoritysPlace() (_ fleet.Place, found bool) {
 // pickStandby finds a keeper outside a place, as far as can be from the heir and any other standby.
 func (p *planner) pickStandby(outside fleet.Place, taken []fleet.Site) (best fleet.Site, found bool) {
 	var least []int
-	for id, machine := range p.Machines {
-		site := machine.Site()
-		if !machine.mayKeep() || site.Within(outside) || slices.Contains(taken, site) {
+	zones := p.zones()
+	for _, name := range slices.Sorted(maps.Keys(zones)) {
+		if name.Place() == outside {
 			continue
 		}
-		cost := []int{0, 0, hash(p.Nonce + string(id))}
-		for _, other := range taken {
-			for level, place := range other.Places() {
-				if site.Within(place) {
-					cost[1-level]++ // a shared rack weighs more than a shared zone, and no machine is shared
-				}
+		for id := range zones[name].walk(fleet.VolumeID(p.Nonce+strconv.Itoa(len(taken))), false) {
+			machine := p.Machines[id]
+			site := machine.Site()
+			if !machine.mayKeep() || site.Within(outside) || slices.Contains(taken, site) {
+				continue
 			}
-		}
-		if !found || cmp.Or(slices.Compare(cost, least), cmp.Compare(id, best.Machine)) < 0 {
-			best, least, found = site, cost, true
+			cost := []int{sharing(taken, site.RackPlace()), sharing(taken, name.Place()), hash(p.Nonce + string(id))}
+			if !found || slices.Compare(cost, least) < 0 {
+				best, least, found = site, cost, true
+			}
+			if cost[0] == 0 { // no other machine of the zone is further
+				break
+			}
 		}
 	}
 	return best, found
+}
+
+// sharing counts the sites in a place.
+func sharing(sites []fleet.Site, place fleet.Place) (n int) {
+	for _, s := range sites {
+		if s.Within(place) {
+			n++
+		}
+	}
+	return n
 }

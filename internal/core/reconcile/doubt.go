@@ -22,7 +22,7 @@ func NeedsLook(view View, now time.Time, c *fleet.Cluster) bool {
 	if s.Serving+s.Unknown != c.Spec.Members || s.Urgent() || s.Ailing || view.Chores(c) != (plan.Chores{}) {
 		return true
 	}
-	if c.LacksOutage(detect.Outage(*c, now, view.Sighting)) || view.MirrorsDue(c) {
+	if c.LacksOutage(detect.Outage(*c, now, view.Sighting)) || view.MirrorsDue(c) || outlivedTenure(view, c.Will) {
 		return true
 	}
 	if plan.HasDiscarded(*c) || plan.HasOldMirrors(*c, view.Archiving(c), view.Machine) && c.IsVerified() && !view.AwaitsBase(c) {
@@ -35,5 +35,16 @@ func NeedsLook(view View, now time.Time, c *fleet.Cluster) bool {
 		ownerless := seen.UID != "" && seen.UID != c.UID && !view.Lives(seen.UID) // its data may be a deleted cluster's
 		on := view.Machine(where.Machine)
 		return unsealed || ownerless || plan.Unwatched(retired, where) || plan.Deletable(*c, retired, where) && !plan.Lingers(retired, on, now) || plan.Detachable(retired, where, on)
+	})
+}
+
+// outlivedTenure reports whether a survivor or its agent has restarted since the will was made, which voids the will.
+func outlivedTenure(view View, w *fleet.Will) bool {
+	return w != nil && slices.ContainsFunc(w.Voters, func(voter fleet.WillVoter) bool {
+		if voter.Tenure == "" {
+			return false
+		}
+		now := view.Sighting(voter.Site.Machine, voter.Volume).Tenure
+		return now != "" && now != voter.Tenure
 	})
 }

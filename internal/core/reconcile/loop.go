@@ -49,10 +49,13 @@ type loop struct {
 	resting, passing, background task
 }
 
-func (r *Reconciler) start() {
+func (r *Reconciler) start(e Start) {
 	r.reconciles, r.since, r.passed = true, r.now, r.now
 	if cached := r.view.Cached(); cached != nil {
 		r.paused = r.view.Paused(&cached.Cluster)
+		if cached.Will != nil {
+			r.of(cached.Will.Heir.Volume).heir = e.Heir
+		}
 	}
 	r.round()
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 )
 
@@ -55,7 +56,7 @@ func (r *Reconciler) Step(now time.Time, event Event) []Effect {
 	}
 	switch e := event.(type) {
 	case Start:
-		r.start()
+		r.start(e)
 	case Note:
 		r.note(e)
 	case Inspect:
@@ -88,7 +89,8 @@ type Event interface{ event() }
 type (
 	// Start has it take passes until nothing is left to do, the cluster is no longer this operator's, or a
 	// pause of it begins or ends.
-	Start struct{}
+	// Heir, if set, is the reply to a word that the operator has already sent.
+	Start struct{ Heir *message.HeirReply }
 	// Note has it decide on a finding with no look, whosever the cluster is, and see the decision's steps out.
 	Note struct {
 		Record  *Record

@@ -9,6 +9,7 @@ import (
 	"requorum/internal/core/heir"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
+	"requorum/internal/core/plan"
 )
 
 // An agent's part in a will (rule 23). Package heir decides, and this is only what the agent does with calls and timers.
@@ -175,17 +176,18 @@ func (o *operator) giveVerdict(down []string) {
 	if !w.wills.made || !o.hasLedger() {
 		return
 	}
-	w.wills.verdicts++
-	next := l.record.After(fleet.PlaceVerdict{Number: w.wills.verdicts, At: o.time(), Down: down})
-	if next.Will == l.record.Will || !w.holdsFloorFor(l.version, next) {
-		return
-	}
-	w.swap(l.version, next, "a verdict")
-	if will := next.Will; will.At(fleet.WillInEffect) {
+	stored := fleet.VerdictNumber(l.version)
+	next, version := l.record.After(stored, fleet.PlaceVerdict{Number: stored + 1, At: o.time(), Down: down})
+	if version == stored {
+		l.record = next
+	} else if w.holdsFloorFor(l.version, next) {
+		w.swap(l.version, next, "a verdict")
 		w.count("will put in effect by a verdict")
-		word := w.wordOf(next)
-		word.Floors = o.Floors(uid)
-		w.after(o.actor, 5*ms, func() { w.sendWord(o.host, w.heirsMachine(will), word) }) // the news of the place goes first
+	}
+	var seen plan.Observation
+	o.Surround(&seen)
+	if word, inEffect := plan.WordOf(new(l.record), o.Floors(uid), seen.Machines); inEffect {
+		w.after(o.actor, 5*ms, func() { w.sendWord(o.host, w.heirsMachine(word.Record.Will), word) }) // the news of the place goes first
 	}
 }
 

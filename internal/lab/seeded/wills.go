@@ -19,9 +19,8 @@ type willSettings struct {
 	made bool
 	// patience is how long an heir tries.
 	patience time.Duration
-	// tenures and verdicts count those so far.
-	tenures  int
-	verdicts fleet.VerdictNumber
+	// tenures counts those so far.
+	tenures int
 }
 
 // willSteps are the steps of a will that a fault can follow.

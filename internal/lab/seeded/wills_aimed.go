@@ -222,7 +222,8 @@ func repeatDeclinedWord(w *world, will *fleet.Will) {
 func delayWordPastRebuild(w *world, will *fleet.Will) {
 	w.every(nil, proveEvery, w.prove)
 	m := w.heirsMachine(will)
-	word := w.wordOf(w.ledger.record.After(fleet.PlaceVerdict{Number: w.wills.verdicts + 1, Down: []string{"zone/z0"}}))
+	inEffect, _ := w.ledger.record.After(0, fleet.PlaceVerdict{Number: 1, Down: []string{"zone/z0"}})
+	word := w.wordOf(inEffect)
 	if !word.Record.Will.At(fleet.WillInEffect) || !w.swap(w.ledger.version, word.Record, "a verdict") || !loseLedger(w, aim{}) {
 		return
 	}

@@ -120,7 +120,7 @@ func PhasesOf(clusters []Cluster) (phases []Phase) {
 var waitsFor = map[fleet.Stage]string{
 	fleet.StageVerdict: "the verdict",
 	fleet.StageLooked:  "the alarm and the first look",
-	fleet.StageClosed:  "the ledger", fleet.StageDecided: "the ledger", fleet.StageOpened: "the ledger",
+	fleet.StageInvoked: "the ledger", fleet.StageClosed: "the ledger", fleet.StageDecided: "the ledger", fleet.StageOpened: "the ledger",
 	fleet.StageSealed: "members and keepers", fleet.StageStarted: "members and keepers", fleet.StageServing: "members and keepers",
 	FirstWrite: "the client",
 }

@@ -1,0 +1,223 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"requorum/internal/core/fleet"
+)
+
+// A verdict on places is one write that puts many wills in effect, and rewrites none of their records (rule 24). So this
+// package hands out a record only with the later verdicts applied, and one that changes it becomes its version. A swap
+// checks both the record's key and the verdicts' key. Only a record with a will that is made pays for any of this.
+
+// verdictsKey has the verdicts that some record depends on, oldest first.
+const verdictsKey = "verdicts"
+
+type placeVerdicts []fleet.PlaceVerdict
+
+// verdictsOf decodes the key. The last is stored without its number, which is the revision of the write.
+func verdictsOf(kv *mvccpb.KeyValue) (placeVerdicts, error) {
+	all, err := valueOf[placeVerdicts](kv)
+	if len(all) > 0 {
+		all[len(all)-1].Number = fleet.VerdictNumber(kv.ModRevision)
+	}
+	return all, err
+}
+
+// version is that of the key.
+func (all placeVerdicts) version() Version {
+	if len(all) == 0 {
+		return 0
+	}
+	return Version(all[len(all)-1].Number)
+}
+
+// after returns the same record unless a verdict changes it.
+func (all placeVerdicts) after(r *Record) *Record {
+	if r == nil || !r.Will.At(fleet.WillMade) || all.version() <= r.Version {
+		return r
+	}
+	c, version := r.After(fleet.VerdictNumber(r.Version), all...)
+	if Version(version) == r.Version {
+		return r
+	}
+	return &Record{c, Version(version)}
+}
+
+// afterStored applies the verdicts that were read together with a record.
+func afterStored(r Record, verdicts []*mvccpb.KeyValue) (Record, error) {
+	if len(verdicts) == 0 {
+		return r, nil
+	}
+	all, err := verdictsOf(verdicts[0])
+	return *all.after(&r), err
+}
+
+func lastOf(events []*mvccpb.Event, key string) *mvccpb.Event {
+	for _, event := range slices.Backward(events) {
+		if string(event.Kv.Key) == key {
+			return event
+		}
+	}
+	return nil
+}
+
+// latest returns a record as the replica has applied it, even if the cache may not show that yet. It needs the lock.
+func (c *cache) latest(name fleet.ClusterName) *Record {
+	if w, waits := c.withheld[name]; waits {
+		return w.Record
+	}
+	return c.records[name]
+}
+
+// applyVerdicts returns the verdicts as the events leave them. It applies those to the records that have changed,
+// and adds the records that a new one changes.
+func (c *cache) applyVerdicts(events []*mvccpb.Event, changed map[fleet.ClusterName]*Record) (all placeVerdicts, err error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	event := lastOf(events, verdictsKey)
+	if event == nil {
+		all = c.verdicts
+	} else if event.Type != mvccpb.Event_DELETE {
+		if all, err = verdictsOf(event.Kv); err != nil {
+			return nil, err
+		}
+	}
+	for name, r := range changed {
+		changed[name] = all.after(r)
+	}
+	if event == nil {
+		return all, nil
+	}
+	for name := range c.records {
+		if _, written := changed[name]; !written {
+			was := c.latest(name)
+			if r := all.after(was); r != was {
+				changed[name] = r
+			}
+		}
+	}
+	return all, nil
+}
+
+// GiveVerdict puts in effect every will that covers the loss of those places, and returns once the cache has applied that.
+// It writes nothing if there is no such will, or if the fleet is paused.
+func (s *Store) GiveVerdict(ctx context.Context, down []string) (written bool, _ error) {
+	if err := errors.Join(s.corroborate(ctx), s.awaitEnoughPlaces(ctx)); err != nil {
+		return false, err
+	}
+	for range maxSwaps {
+		txn, err := s.cache.verdictWrite(fleet.PlaceVerdict{At: time.Now(), Down: down})
+		if txn == nil {
+			return false, err
+		}
+		// It shares no batch with a swap, whose comparison would not see it.
+		reply, _, err := s.write(ctx, txn)
+		if err != nil {
+			return false, err
+		}
+		err = s.cache.until(ctx, func() bool { return s.cache.revision >= reply.Header.Revision })
+		if reply.Succeeded || err != nil {
+			return reply.Succeeded, err
+		}
+	}
+	return false, fmt.Errorf("the ledger's %s changed under %d attempts to add one", verdictsKey, maxSwaps)
+}
+
+// verdictWrite returns the transaction that adds a verdict, or nil if none is needed. It drops each earlier one that is no
+// record's version: a record that it changed has been written since, and one that it left alone it always will.
+func (c *cache) verdictWrite(v fleet.PlaceVerdict) (*pb.TxnRequest, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	needed, inUse := false, map[fleet.VerdictNumber]bool{}
+	for name := range c.records {
+		r := c.latest(name)
+		needed = needed || v.Invokes(&r.Cluster)
+		if r.Will.At(fleet.WillInEffect) {
+			inUse[fleet.VerdictNumber(r.Version)] = true
+		}
+	}
+	if !needed || c.settings.Pause.Active(v.At) {
+		return nil, nil
+	}
+	kept := slices.DeleteFunc(slices.Clone(c.verdicts), func(old fleet.PlaceVerdict) bool { return !inUse[old.Number] })
+	value, err := encode(append(kept, v), "")
+	if err != nil {
+		return nil, err
+	}
+	return &pb.TxnRequest{
+		Compare: []*pb.Compare{isAt(verdictsKey, c.verdicts.version()), isAt(settingsKey, c.settingsAt)},
+		Success: []*pb.RequestOp{putOp(verdictsKey, value)},
+	}, nil
+}
+
+// swapRecord writes a record, unless a write or a verdict has changed it since r.Version.
+func (s *Store) swapRecord(ctx context.Context, r Record, also *pb.TxnRequest) (Version, error) {
+	name := r.Spec.Name
+	for known := s.cache.basisOf(name, r.Version); ; {
+		txn := &pb.TxnRequest{Compare: slices.Concat(also.Compare, known.comparisons(name, r.Version)), Success: slices.Clip(also.Success)}
+		version, err := s.replace(ctx, clusterKey(name), r.Version, r.Cluster, txn)
+		if fleet.ReasonOf(err) != fleet.Mismatch || known.immune {
+			return version, err
+		}
+		// It may have failed for a verdict that leaves this record alone, or only because the cache was behind.
+		if err := s.sync(ctx); err != nil {
+			return 0, err
+		}
+		was := known
+		if known = s.cache.basisOf(name, r.Version); known == was || known == (basis{}) {
+			return 0, err
+		}
+	}
+}
+
+// basis is what the cache knows of a record at one version. It is zero if the cache has another version.
+type basis struct {
+	// immune is set if no verdict can change the record, and byVerdict if its version is that of one which has.
+	immune, byVerdict bool
+	// heard is the last verdict that is known to leave it as it is.
+	heard Version
+}
+
+func (c *cache) basisOf(name fleet.ClusterName, from Version) basis {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	switch r := c.latest(name); {
+	case from == 0:
+		return basis{immune: true}
+	case r == nil || r.Version != from:
+		return basis{}
+	case r.Will.At(fleet.WillMade):
+		return basis{heard: c.verdicts.version()}
+	}
+	return basis{immune: true, byVerdict: slices.ContainsFunc(c.verdicts, func(v fleet.PlaceVerdict) bool { return Version(v.Number) == from })}
+}
+
+// comparisons hold only while the record is still as it was at that version.
+func (b basis) comparisons(name fleet.ClusterName, from Version) []*pb.Compare {
+	key := clusterKey(name)
+	switch {
+	case b.byVerdict:
+		return []*pb.Compare{isAfter(key, 0), isBefore(key, from), isAfter(verdictsKey, from-1)}
+	case b.immune:
+		return []*pb.Compare{isAt(key, from)}
+	}
+	return []*pb.Compare{isAt(key, from), isBefore(verdictsKey, max(from, b.heard)+1)}
+}
+
+// isBefore holds if the key is absent, or was last written before v. isAfter holds if it was last written after v.
+func isBefore(key string, v Version) *pb.Compare { return compared(key, pb.Compare_LESS, v) }
+func isAfter(key string, v Version) *pb.Compare  { return compared(key, pb.Compare_GREATER, v) }
+
+func compared(key string, how pb.Compare_CompareResult, v Version) *pb.Compare {
+	c := isAt(key, v)
+	c.Result = how
+	return c
+}

@@ -72,7 +72,7 @@ func (w *world) opened(g fleet.Generation) {
 	default:
 		w.count("recovery without loss")
 	}
-	t.openings, t.override = append(t.openings, opening{g, first, t.override != nil, w.now}), nil
+	t.openings, t.override = append(t.openings, opening{g, first, t.override != nil, w.now, t.contested}), nil
 }
 
 // keptGuarantee checks a generation that an override led to against what the person was told.

@@ -42,6 +42,9 @@ func (w *world) heirOpened(will *fleet.Will) {
 	w.count("heir opens")
 	w.log("the heir opens generation %d", g)
 	if g <= w.truth.opened() {
+		for i, o := range w.truth.openings {
+			w.truth.openings[i].presumed = o.presumed && o.generation != g
+		}
 		return
 	}
 	if c := w.ledger.record; c.Lapsed.Has(g) && !c.Will.Unsettled() && c.Hold == nil && c.Provisional == nil {
@@ -53,6 +56,17 @@ func (w *world) heirOpened(will *fleet.Will) {
 	if w.truth.override == nil { // or else a person has vouched that the heir is off, and the gate's own checks show if that held
 		w.truth.will = will
 		w.opened(g)
+	}
+}
+
+// forgetPresumed takes back the last opening if only a contest presumed it, and a rebuilt record lacks it. A contest goes by
+// a commit that the heir may have had only in memory, so the volumes need not show it. No client has seen that generation,
+// and the next one is then checked against the writes of the one before.
+func (w *world) forgetPresumed(rebuilt fleet.Cluster) {
+	t := &w.truth
+	if last := len(t.openings) - 1; last >= 0 && t.openings[last].presumed && rebuilt.Opened < t.opened() {
+		w.count("a rebuild undoes a contest's guess")
+		t.openings = t.openings[:last]
 	}
 }
 

@@ -303,6 +303,7 @@ func (w *world) restated(c fleet.Cluster) {
 		return
 	}
 	w.count("restated as " + string(c.Phase))
+	w.forgetPresumed(c)
 	if c.Seated() == t.opened() {
 		t.override = nil // it is forgotten, and so must lose nothing
 	}

@@ -63,6 +63,9 @@ type opening struct {
 	first      *entry
 	overridden bool
 	at         time.Duration
+	// presumed is set while only a contest says that the generation may have opened. Its gate has not opened, and
+	// a reply from it is a breach.
+	presumed bool
 }
 
 // seen is the newest state that any client has been shown.
@@ -131,7 +134,7 @@ func (w *world) answered(p *process, write bool, before seen, e *entry) {
 	switch {
 	case w.ledger.forgotten && before.at >= w.ledger.forgottenAt:
 		w.breach("a deleted cluster answers nobody", "%v did", p)
-	case !slices.ContainsFunc(t.openings, func(o opening) bool { return o.generation == g }):
+	case !slices.ContainsFunc(t.openings, func(o opening) bool { return o.generation == g && !o.presumed }):
 		w.breach("shut until open", "%v answered in a generation that never opened", p)
 	// A reply may be held up, if its call came in time and its generation can commit nothing more.
 	case before.generation > g || next != nil && next.overridden && (before.at >= next.at || w.canCommit(p)):

@@ -32,7 +32,7 @@ type Answer struct {
 	Holds bool
 }
 
-// Poll is a round with no entry: the member asks every voter at once (rule 8).
+// Poll is a round with no entry: the member asks the voters directly (rule 8).
 type Poll struct {
 	term    fleet.Term
 	voters  []fleet.MemberID
@@ -74,6 +74,16 @@ func (p *Poll) Commit() (commit fleet.Index) {
 		return 0
 	}
 	return commit
+}
+
+// Winners returns the voters whose answers count, which are the leader and those that hold their logs, and how long they took.
+func (p *Poll) Winners() (winners []fleet.MemberID, took time.Duration) {
+	for _, voter := range p.voters {
+		if a := p.answers[voter]; a.Term == p.term && (a.Holds || a.Commit != 0) {
+			winners = append(winners, voter)
+		}
+	}
+	return winners, p.last
 }
 
 // Over reports whether there is no answer left to wait for.

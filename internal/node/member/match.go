@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/pkg/v3/notify"
@@ -35,8 +36,12 @@ var errUnmatched = errors.New("no other voter has shown that it has the same dat
 // its checksums, and would otherwise answer until it is compared. The matcher raises no alarm: that is left to the comparison.
 type matcher struct {
 	member *member
-	// wanted has a token while a reply may be waiting. progress has one after a match of a later change.
-	wanted, progress chan struct{}
+	// wanted has a token while a reply may be waiting.
+	wanted chan struct{}
+	// progress has the voter that has just matched a later change.
+	progress chan fleet.MemberID
+	// shortlist has the voter that was the first to match a recent change. Only run uses it.
+	shortlist gate.Shortlist
 	// news tells the replies to look again.
 	news *notify.Notifier
 	// byCalls is set while questions get no match. callers has a *markCalls for each voter.
@@ -45,7 +50,7 @@ type matcher struct {
 }
 
 func newMatcher(m *member) *matcher {
-	return &matcher{member: m, wanted: make(chan struct{}, 1), progress: make(chan struct{}, 1), news: notify.NewNotifier()}
+	return &matcher{member: m, wanted: make(chan struct{}, 1), progress: make(chan fleet.MemberID, 1), news: notify.NewNotifier()}
 }
 
 // noteAttempt comes before anything can refuse an entry, since the other copies may not refuse it.
@@ -140,17 +145,38 @@ func (x *matcher) askVoters(life context.Context) {
 	if _, later := db.LastChange(); later <= fleet.Index(m.node.AppliedIndex()) { // the rest of its batch
 		entry = later
 	}
-	for _, voter := range m.otherVoters() {
+	first, rest := x.shortlist.Split(m.otherVoters())
+	asked := time.Now()
+	x.ask(life, first, entry)
+	var late <-chan time.Time
+	if len(rest) > 0 {
+		late = time.After(x.shortlist.Patience())
+	}
+	for {
+		select {
+		case <-late:
+			x.shortlist.Forget()
+			x.ask(life, rest, entry)
+			continue
+		case voter := <-x.progress:
+			if len(rest) == 0 {
+				x.shortlist.Choose([]fleet.MemberID{voter}, time.Since(asked))
+			}
+		case <-changed:
+		case <-ctx.Done():
+			x.byCalls.Store(true)
+		}
+		return
+	}
+}
+
+// ask wants each voter's mark of an entry.
+func (x *matcher) ask(life context.Context, voters []fleet.MemberID, entry fleet.Index) {
+	for _, voter := range voters {
 		x.send(voter, &raftpb.Message{Type: markQuestion.Enum(), Index: new(uint64(entry))})
 		if x.byCalls.Load() {
 			go x.call(life, voter)
 		}
-	}
-	select {
-	case <-x.progress:
-	case <-changed:
-	case <-ctx.Done():
-		x.byCalls.Store(true)
 	}
 }
 
@@ -171,7 +197,7 @@ func (x *matcher) hear(m *raftpb.Message) bool {
 	case markAnswer:
 		go func() { // Raft's messages must not wait for the table's lock
 			var theirs sums.Mark
-			if _, err := binary.Decode(m.Context, binary.BigEndian, &theirs); err == nil && x.match(theirs, nil) {
+			if _, err := binary.Decode(m.Context, binary.BigEndian, &theirs); err == nil && x.match(fleet.MemberID(m.GetFrom()), theirs, nil) {
 				x.byCalls.Store(false)
 			}
 		}()
@@ -198,12 +224,15 @@ func (x *matcher) answer(to fleet.MemberID, entry fleet.Index) {
 	}
 }
 
-func (x *matcher) match(theirs sums.Mark, keys *sums.KeySum) bool {
+func (x *matcher) match(voter fleet.MemberID, theirs sums.Mark, keys *sums.KeySum) bool {
 	db := x.member.node.sums.Backend()
 	before := db.Matched()
 	same := db.Match(theirs, keys)
 	if db.Matched() != before {
-		pace.Signal(x.progress)
+		select {
+		case x.progress <- voter:
+		default:
+		}
 		x.news.Notify()
 	}
 	return same
@@ -231,7 +260,7 @@ func (x *matcher) call(life context.Context, voter fleet.MemberID) {
 				<-brief.Done() // a dead voter is not dialled for each write
 				return false, err
 			}
-			x.match(theirs.Mark, theirs.Keys)
+			x.match(voter, theirs.Mark, theirs.Keys)
 		}
 		return db.Matched().Covers(change), nil
 	})

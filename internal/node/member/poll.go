@@ -39,6 +39,8 @@ type polls struct {
 	// Calls wait for the awaited polls. None waits for last, which decides how the next round is made.
 	awaited map[uint64]poll
 	last    poll
+	// shortlist has the voters that won a recent poll. Asking only those saves the others a sync.
+	shortlist gate.Shortlist
 }
 
 type poll struct {
@@ -48,6 +50,10 @@ type poll struct {
 	began    time.Time
 	over     chan struct{}
 	renewals leases.Polled
+	term     uint64
+	// unasked are the voters that are asked only if the others have not ended the poll within patience.
+	unasked  []fleet.MemberID
+	patience time.Duration
 }
 
 // answerPolls must be called before the server starts.
@@ -103,7 +109,21 @@ func (p *polls) endsInTime(asked poll) bool {
 		defer p.mu.Unlock()
 		delete(p.awaited, asked.id)
 		p.last = asked
+		if len(asked.unasked) == 0 && asked.Commit() != 0 {
+			p.shortlist.Choose(asked.Winners())
+		}
 	}()
+	if len(asked.unasked) > 0 {
+		select {
+		case <-asked.over:
+			return true
+		case <-time.After(asked.patience):
+		}
+		p.mu.Lock()
+		p.shortlist.Forget()
+		p.mu.Unlock()
+		p.ask(asked, asked.unasked)
+	}
 	for late := false; !late; {
 		select {
 		case <-asked.over:
@@ -119,32 +139,38 @@ func (p *polls) endsInTime(asked poll) bool {
 
 // begin asks the voters if that is due, and says whether to wait for them.
 func (p *polls) begin() (_ poll, wait bool) {
-	self, term, voters := p.node.id(), p.node.Term(), p.node.membership().Voters()
-	asked := poll{Poll: gate.NewPoll(fleet.Term(term), voters), id: rand.Uint64(), began: time.Now(), over: make(chan struct{})}
+	term, voters := p.node.Term(), p.node.membership().Voters()
+	asked := poll{Poll: gate.NewPoll(fleet.Term(term), voters), id: rand.Uint64(), term: term, began: time.Now(), over: make(chan struct{})}
 	p.mu.Lock()
 	asked.renewals = p.leases.TakePolled()
 	due, wait := p.last.Next(asked.began.Sub(p.last.began))
 	if wait {
+		voters, asked.unasked = p.shortlist.Split(voters)
+		asked.patience = p.shortlist.Patience()
 		p.awaited[asked.id] = asked
 	} else if due {
 		p.last = asked
 	}
 	p.mu.Unlock()
-	if !due {
-		return asked, false
+	if due {
+		p.ask(asked, voters)
 	}
-	renewals := asked.renewals.Question()
+	return asked, wait
+}
+
+// ask puts a poll's question to some voters, of which this member may be one.
+func (p *polls) ask(asked poll, voters []fleet.MemberID) {
+	self, renewals := p.node.id(), asked.renewals.Question()
 	var questions []*raftpb.Message
 	for _, voter := range voters {
 		if voter != self {
-			questions = append(questions, &raftpb.Message{Type: pollQuestion.Enum(), From: new(uint64(self)), To: new(uint64(voter)), Term: &term, Index: &asked.id, Context: renewals})
+			questions = append(questions, &raftpb.Message{Type: pollQuestion.Enum(), From: new(uint64(self)), To: new(uint64(voter)), Term: &asked.term, Index: &asked.id, Context: renewals})
 		}
 	}
 	p.send(questions)
 	if len(questions) < len(voters) {
 		p.answer(renewals, func(a gate.Answer, renewed []byte) { p.count(asked.id, self, a, renewed) })
 	}
-	return asked, wait
 }
 
 // hear takes a message of this generation, and reports whether it was a poll's. It waits for no disk.

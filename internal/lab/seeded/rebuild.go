@@ -149,6 +149,9 @@ func (w *world) putBack(was fleet.RecordCopy) {
 	w.disturbed = w.now
 	w.log("the ledger goes back to %s", describe(was.Record))
 	w.truth.forgetful, w.truth.missed = true, missed{generation: l.record.Generation, opened: l.record.Opened, phase: was.Record.Phase}
+	if l.record.Will.Unsettled() { // its heir may have opened a generation that is not on record yet
+		w.truth.missed.opened = max(l.record.Opened, w.truth.opened())
+	}
 	l.record, l.version, l.floors, l.past = was.Record, int(was.Version), fleet.Floors{}, l.past[:was.Version]
 	l.goBack()
 	if w.restartOld(); !l.ended {

@@ -60,8 +60,13 @@ CI runs seeds 1 to 1,000 of `wills` and 1 to 500 of `wills and a disaster`. A lo
 | seed | breach | what we know |
 | --- | --- | --- |
 | 3922 | No log contradicts a reply | **Mended.** The heir had led term 2.1, and was cut off after it had decided, with its log at 386@2.1. The contest took generation 3 for void, and generation 4 went on from 382@2.1. Meanwhile the heir had committed its tail alone in generation 3, and had called term 2.1 whole. By reasoning, the product could do the same with no will: a source can have a learner before it opens, and can then be abandoned. So a member now tells the others of a whole term only once its generation has opened. The seed is kept as a weakened form of rule 20 |
-| 3346, 5440 | A rebuild finds the last generation that opened | The heir never opened its gate, the contest recorded its generation as one that may have opened, and a rebuild then did not. The check may be counting a generation that never served. That is a guess |
+| 3346, 5440 | A rebuild finds the last generation that opened | **The check was wrong.** In both, the heir's backend had stalled in the carry. It had committed its opening entries in memory, and its volume and standbys had only the older commit. It never led, and its gate never opened. The contest saw that commit and took the generation for opened, which is the safe mistake. A rebuild then went on from the generation before, which is right too. The simulation now keeps such an opening apart. A reply from it is a breach, and only then may a rebuild drop it |
 | 1228 | The cluster stays blocked | No will is involved and no write is lost. It is in the known issues, with an expected failure in `restate/unrewritten_test.go` |
+
+With that check mended, and before verdicts were stored in the ledger, 16,000 seeds of the second blow showed three more breaches.
+
+- In seed 11488 the old majority committed again. The ledger had gone back together with every holder of its floor, the sealed mirror's disk had been emptied, and the heir was out of reach. That is the limit of a whole site that is put back. With no will, the same faults end 99 of 300 aimed runs in that limit's excuse. The excuse looked only at the record for what the ledger had missed, and now counts an heir's opening too.
+- Seeds 8414 and 14734 stay blocked after the ledger was lost in the middle of the recovery that followed a contest. No write is lost, and an override ends the block. They look like seed 1228, but were not traced further.
 
 ### Wrong guesses
 
@@ -78,7 +83,7 @@ CI runs seeds 1 to 1,000 of `wills` and 1 to 500 of `wills and a disaster`. A lo
 
 ## What remains
 
-`plan.Policy.Wills` must stay off until seeds 3346 and 5440 above are explained and steps 1 to 5 are done. The simulation's `heir.go` and `keeper.go` show each call that the real parts must make.
+`plan.Policy.Wills` must stay off until steps 1 to 5 are done. The simulation's `heir.go` and `keeper.go` show each call that the real parts must make.
 
 1. **Keeper.** Add a call for `message.StandbyRequest`, which syncs a header if `mirror.Judge` allows. Load a standby at a start, count it as intact in `Standing.Admits`, and testify `Unused` and `Sealed`. Delete an unused one on `Standing.Unnamed`. The operator must answer for standbys before `judgeUnlisted`, and lower their `From` to the archive's end. Refresh the standing while the cluster is healthy, so that no read is on the path.
 2. **Agent.** Keep a `heir.Memory` for each volume. Renew its tenure at each start and adoption of a process, and for a survey's read, which needs a field in that request. Check `Admits` under the volume's lock. Report the tenure in `VolumeState`, and in the hints, so that a restart brings a look. Add the call for `message.Word`, with the loop of `heirRun`. Mark the gate open with no copy of the record, as `heirRun.leads` does.

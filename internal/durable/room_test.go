@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"requorum/internal/core/diskshare"
 )
 
 func TestACopyStopsBeforeItFillsTheDisk(t *testing.T) {
@@ -23,7 +25,7 @@ func TestACopyStopsBeforeItFillsTheDisk(t *testing.T) {
 	f, err := os.Create(filepath.Join(t.TempDir(), "copy"))
 	require.NoError(t, err)
 	defer f.Close()
-	written, err := io.CopyN(NewTrickle(f), bytes.NewReader(make([]byte, free)), free)
+	written, err := io.CopyN(NewTrickle(f, diskshare.Awaited), bytes.NewReader(make([]byte, free)), free)
 	require.ErrorIs(t, err, ErrNoRoom)
 	require.InDelta(t, free*2/3, written, trickleBytes)
 }

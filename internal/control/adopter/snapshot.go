@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"requorum/internal/core/adoption"
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
 	"requorum/internal/node/backup"
@@ -51,7 +52,7 @@ func (t *attempt) download(ctx context.Context, r adoption.Record, old adoption.
 	if err != nil {
 		return nil, err
 	}
-	for out := durable.NewTrickle(f); err == nil; stalled.Reset(stallAfter) {
+	for out := durable.NewTrickle(f, diskshare.Awaited); err == nil; stalled.Reset(stallAfter) {
 		_, err = io.CopyN(out, stream.Snapshot, 1<<20)
 	}
 	if closing := f.Close(); !errors.Is(err, io.EOF) || closing != nil {

@@ -23,6 +23,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/durable/budget"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/holder"
 	"requorum/internal/node/keeper"
@@ -170,6 +171,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 		return err
 	}
 	defer lock.Close()
+	budget.Join(a.Machine.State())
 	a.grant = loadStoreGrant(a.Machine.State(), a.operators)
 	walfile.UseSmallSegments()
 	addCores(0)

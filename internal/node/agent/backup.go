@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/room"
@@ -158,7 +159,7 @@ func (a *agent) snapshot(ctx context.Context, call rpc.Method[fleet.Identity, rp
 	if err != nil {
 		return at, err
 	}
-	_, err = io.Copy(durable.NewTrickle(f), stream)
+	_, err = io.Copy(durable.NewTrickle(f, diskshare.Awaited), stream)
 	return at, errors.Join(err, f.Close())
 }
 

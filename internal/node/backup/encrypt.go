@@ -11,6 +11,7 @@ import (
 
 	"filippo.io/age"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/message"
 	"requorum/internal/durable"
 )
@@ -181,7 +182,7 @@ func (s *Store) decryptTo(ctx context.Context, key, from, path string) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(durable.NewTrickle(out), content)
+	_, err = io.Copy(durable.NewTrickle(out, diskshare.Urgent), content)
 	if err = errors.Join(err, out.Close()); err != nil {
 		_ = os.Remove(path) // the first error says more
 	}

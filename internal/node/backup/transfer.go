@@ -19,6 +19,7 @@ import (
 	"gocloud.dev/gcerrors"
 	"golang.org/x/time/rate"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
 	"requorum/internal/node/etcddb"
@@ -178,7 +179,7 @@ func (s *Store) Fetch(ctx context.Context, b fleet.Backup, path string) error {
 		if err != nil {
 			return download{}, err
 		}
-		got, err := s.download(ctx, b, durable.NewTrickle(out))
+		got, err := s.download(ctx, b, durable.NewTrickle(out, diskshare.Urgent))
 		return got, errors.Join(err, out.Close())
 	})
 	if err != nil {

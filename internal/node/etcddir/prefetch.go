@@ -7,6 +7,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"requorum/internal/core/diskshare"
+	"requorum/internal/durable/budget"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
 )
@@ -54,6 +56,7 @@ func pathsOf(m walfile.Dir, names []walfile.SegmentName) (paths []string) {
 func prefetch(paths []string) error {
 	var group errgroup.Group
 	group.SetLimit(prefetchers)
+	reading := budget.Read(diskshare.Urgent)
 	for _, path := range paths {
 		f, size, err := walfile.OpenRegular(path)
 		if err != nil {
@@ -72,6 +75,7 @@ func prefetch(paths []string) error {
 				if err != nil {
 					return err
 				}
+				reading.Pass(len(chunk))
 				return unix.Munmap(chunk)
 			})
 		}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
 	"requorum/internal/node/etcddb"
@@ -22,7 +23,7 @@ func copySnapshot(from, to string) (*etcddb.Database, error) {
 		return nil, err
 	}
 	defer walfile.Release(in)
-	if err := createFile(to, func(out *os.File) error { return checkSum(in, size, durable.NewTrickle(out)) }); err != nil {
+	if err := createFile(to, func(out *os.File) error { return checkSum(in, size, durable.NewTrickle(out, diskshare.Urgent)) }); err != nil {
 		return nil, err
 	}
 	return etcddb.Read(to)

@@ -7,9 +7,11 @@ import (
 	"io"
 	"time"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
 	"requorum/internal/durable"
+	"requorum/internal/durable/budget"
 	"requorum/internal/wire/saves"
 )
 
@@ -19,6 +21,7 @@ func (k *Keeper) Serve(ctx context.Context, ref mirror.Ref, link io.ReadWriteClo
 	defer link.Close()
 	defer context.AfterFunc(ctx, func() { link.Close() })()
 	salt, in := saves.SaltOf(ref.ID), bufio.NewReader(link)
+	account := budget.Open(diskshare.Tenant)
 	m, answer, err := k.take(ctx, ref, link)
 	for err == nil {
 		if err := salt.WriteAnswer(link, answer); err != nil {
@@ -28,7 +31,12 @@ func (k *Keeper) Serve(ctx context.Context, ref mirror.Ref, link io.ReadWriteClo
 		if frame, err = salt.Read(in); err != nil {
 			return err
 		}
-		answer, err = k.save(m, link, frame)
+		account.SpaceSyncs()
+		err = account.Sync(int64(len(frame)), func() (err error) {
+			answer, err = k.save(m, link, frame)
+			return err
+		})
+		answer.Share = account.Share()
 	}
 	refusal, ok := errors.AsType[*fleet.Refusal](err)
 	if !ok {

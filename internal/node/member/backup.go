@@ -10,7 +10,9 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
+	"requorum/internal/durable/budget"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
@@ -32,23 +34,23 @@ func (m *member) backUp(ctx context.Context, id fleet.Identity, w http.ResponseW
 	if json.NewEncoder(w).Encode(heading) != nil || http.NewResponseController(w).Flush() != nil {
 		panic(http.ErrAbortHandler)
 	}
-	out := backupWriter{impatientWriter{w}, m, m.background(), m.room()}
+	out := backupWriter{impatientWriter{w}, m, budget.Read(diskshare.Standing), m.room()}
 	defer interruptWhen(ctx, w, out.outgrown)()
 	return sendSnapshot(out, snapshot)
 }
 
-// backupWriter gives way to copies. It fails before the pages that it keeps from being used again cost the tenant its quota or its disk.
+// backupWriter is standing work. It fails before the pages that it keeps from being used again cost the tenant its quota or its disk.
 type backupWriter struct {
 	impatientWriter
 	m     *member
-	paced *background
+	paced *budget.Reading
 	began fleet.Room
 }
 
 var errOutgrown = errors.New("the database has grown too much during its backup")
 
 func (w backupWriter) Write(p []byte) (int, error) {
-	w.paced.pass(len(p))
+	w.paced.Pass(len(p))
 	if w.outgrown() {
 		return 0, errOutgrown
 	}

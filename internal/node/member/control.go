@@ -8,8 +8,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/durable/budget"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/pace"
@@ -195,11 +197,10 @@ func (m *member) hash(ctx context.Context, req api.HashRequest) (message.HashRep
 		return message.HashReply{}, err
 	}
 	defer threads.Toil(1)()
-	paced := m.background()
-	reply, err := m.node.hash(ctx, req.Revision, paced.pass)
+	reply, err := m.node.hash(ctx, req.Revision, budget.Read(diskshare.Standing).Pass)
 	if err != nil {
 		return reply, err
 	}
 	// Old volumes are deleted on the strength of this, so the copy proves all of its rows.
-	return reply, m.node.sums.Backend().ScrubAtPace(ctx, paced.read, nil)
+	return reply, m.node.sums.Backend().ScrubAtPace(ctx, paceScrub(), nil)
 }

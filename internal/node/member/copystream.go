@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
 	"requorum/internal/node/boltfile"
@@ -55,6 +56,7 @@ type incoming struct {
 	heading copyHeading
 	message *raftpb.Message
 	nodes   io.Reader
+	class   diskshare.Class
 	// The rest is set once it has been stored.
 	arrival *arrival
 	table   *sums.Table
@@ -130,7 +132,7 @@ func (m *member) unpackCopy(ctx context.Context, c *incoming, file *os.File, giv
 		cancel()
 		_, _ = io.Copy(io.Discard, pages) // its error has been seen, or follows from another
 	}()
-	for out, part := durable.NewTrickle(file), make([]byte, partBytes); ; {
+	for out, part := durable.NewTrickle(file, c.class), make([]byte, partBytes); ; {
 		asked := time.Now()
 		n, err := pages.Read(part)
 		c.starved += time.Since(asked)

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/etcdhooks"
@@ -54,24 +55,25 @@ func (f *filling) keepPages(db *sums.Backend) {
 type wantedCopy struct {
 	ctx   context.Context
 	turn  turns.Turn
+	class diskshare.Class
 	ended chan error
 	// in is set once it has ended well.
 	in *incoming
 }
 
-// turnsDir is the agent's directory, which all of a machine's members share. It is empty if there is no agent.
-func (m *member) turnsDir() string {
-	if m.Promises == "" {
+// machineDir is the agent's directory, which all of a machine's members share. It is empty if there is no agent.
+func (c Config) machineDir() string {
+	if c.Promises == "" {
 		return ""
 	}
-	return filepath.Dir(filepath.Dir(m.Promises))
+	return filepath.Dir(filepath.Dir(c.Promises))
 }
 
 func (m *member) tryTurn(way turns.Way, urgent bool) (turns.Turn, bool) {
-	if m.turnsDir() == "" {
+	if m.machineDir() == "" {
 		return turns.Turn{}, true
 	}
-	return turns.Try(m.turnsDir(), way, urgent)
+	return turns.Try(m.machineDir(), way, urgent)
 }
 
 // fill gets a copy of the database from the first source that is free while this machine is.
@@ -101,7 +103,7 @@ func (m *member) askSources(ctx context.Context, req message.FillRequest) error 
 		return fleet.Refuse(fleet.Busy, "its machine is receiving another copy")
 	}
 	defer turn.End()
-	wanted := &wantedCopy{ctx: ctx, turn: turn, ended: make(chan error, 1)}
+	wanted := &wantedCopy{ctx: ctx, turn: turn, class: classOfCopy(req.Urgent), ended: make(chan error, 1)}
 	m.filling.wanted.Store(wanted)
 	passedOn, err := m.orderCopy(ctx, req)
 	if err == nil {
@@ -165,7 +167,7 @@ func (m *member) takeCopy(_ context.Context, body io.Reader) (none rpc.None, err
 	}
 	defer endTurnIfSlow(c.turn, in.heading.State.Bytes())()
 	defer threads.Toil(copyStages)()
-	c.in = in
+	c.in, in.class = in, c.class
 	m.disk.receiving.Store(0)
 	if err := m.storeCopy(c.ctx, in, c.turn.GivesWay); err != nil {
 		m.disk.receiving.Store(0)

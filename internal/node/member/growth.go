@@ -42,7 +42,7 @@ type growth struct {
 func (m *member) checkGrowth(ctx context.Context) {
 	disk := diskOf(m.dataDir())
 	stopped := m.judgeGrowth(disk)
-	bulk := m.Tuning.Quota() / quotaPart
+	bulk := min(m.Tuning.Quota()/quotaPart, commitBytes)
 	if stopped {
 		bulk = min(bulk, leastBulk)
 	} else if disk.Size > 0 {

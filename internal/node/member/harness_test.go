@@ -55,6 +55,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv(endlessCompaction) != "" {
 		storePace.SweepRest = time.Hour
 	}
+	if os.Getenv(jammedDisk) != "" {
+		go feignJam()
+	}
 	var config Config
 	flags := pflag.NewFlagSet("member", pflag.ExitOnError)
 	config.Bind(flags)

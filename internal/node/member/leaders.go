@@ -61,6 +61,12 @@ func (l *leaders) await(ctx context.Context, node raft.Node) (office, error) {
 	}
 }
 
+// leads reports whether this member led when a proposal last asked.
+func (l *leaders) leads() bool {
+	o := l.last.Load()
+	return o != nil && o.leader == o.self
+}
+
 func (l *leaders) hear(m *raftpb.Message) {
 	kind := m.GetType()
 	if kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap {

@@ -129,6 +129,9 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 	} else if len(entries) == 0 && l.installing == nil {
 		return nil // etcd asks after each heartbeat
 	}
+	if len(entries) > 0 && !l.port.frozen() {
+		l.port.share.account.SpaceSyncs()
+	}
 	save, err := saveOf(entries)
 	if err != nil {
 		return err
@@ -156,7 +159,8 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 			defer l.syncs.end()
 		}
 		defer func() { timed.Synced = time.Now() }()
-		if err := awaitDisk(func() error { return l.Storage.Save(hard, entries) }); err != nil || save.Config == nil {
+		write := func() error { return l.Storage.Save(hard, entries) }
+		if err := l.port.share.save(entries, func() error { return awaitDisk(write) }); err != nil || save.Config == nil {
 			return err
 		}
 		return l.Sync() // a boot ignores the snapshot until the commit index is on disk too
@@ -178,9 +182,7 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 	l.saved.Notify()
 	l.port.whole.noteSaved(entries)
 	l.port.unapplied.saved(entries, save.Config != nil)
-	for _, e := range entries {
-		l.since += int64(len(e.GetData()))
-	}
+	l.since += dataBytes(entries)
 	if l.since > l.bulk.Load() {
 		select {
 		case l.bulky <- struct{}{}:

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/durable/budget"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/liveintake"
@@ -89,6 +90,9 @@ type member struct {
 func Run(ctx context.Context, c Config) error {
 	threads.Sharpen()
 	pace.BeatWithNeighbours(c.Volume)
+	if dir := c.machineDir(); dir != "" {
+		budget.Join(dir)
+	}
 	m, err := open(c)
 	if err != nil {
 		return err
@@ -195,6 +199,7 @@ func open(c Config) (*member, error) {
 		keepers: rpc.NewLinkClient(creds, pki.Agent), replies: newReplies(),
 	}
 	m.manifest.Store(&manifest)
+	m.node.port.share.open()
 	m.others = peering.Others{Client: rpc.NewClient(creds, pki.Member), Self: m.node.identity, Membership: m.node.membership}
 	m.node.self.Store(&c.Identity)
 	m.node.limiter = liveintake.NewLimiter(c.Limits)
@@ -219,7 +224,8 @@ func (m *member) boot(ctx context.Context) error {
 		return err
 	}
 	m.node.sums = &sums.Guard{
-		Fail: m.giveUp, Admit: m.admitSnapshot, Cramped: m.cramped, Installing: m.filling.keepPages, Workers: m.newShare().Workers,
+		Fail: m.giveUp, Admit: m.admitSnapshot, Cramped: m.cramped, Installing: m.filling.keepPages,
+		PaceSweep: m.paceSweeps(), WritePages: m.node.port.share.writePages,
 		NewStore: m.newStore, IndexDir: walfile.Locate(m.dataDir()).Index(),
 	}
 	if m.node.EtcdServer, err = m.node.sums.NewServer(config); err != nil {

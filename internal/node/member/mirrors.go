@@ -38,6 +38,7 @@ func (m *member) alignMirrors(ctx context.Context) error {
 		Answered: log.tally.AddMirrored,
 		Prove:    m.proveToAlign,
 		Opened:   func() bool { return m.notes.lease() != 0 },
+		Shared:   m.node.port.share.hearKeeper,
 	}, manifest.Identity, state, manifest.Mirrors)
 	m.log.Store(log)
 	m.changing.Unlock()

@@ -59,7 +59,7 @@ type poll struct {
 // answerPolls must be called before the server starts.
 func (m *member) answerPolls() {
 	p := &m.node.port.polls
-	p.node, p.touches, p.leases, p.awaited = m.node, newTouches(m.lock.Touch), m.leases, map[uint64]poll{}
+	p.node, p.touches, p.leases, p.awaited = m.node, newTouches(m.node.port.share.counted(m.lock.Touch)), m.leases, map[uint64]poll{}
 	p.mirrors = func() fleet.MirrorNotes { return m.manifest.Load().Mirrors }
 }
 

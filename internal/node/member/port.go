@@ -36,6 +36,7 @@ type raftPort struct {
 	matcher *matcher
 	leaders leaders
 	whole   wholeTerms
+	share   diskShare
 	// forward sends a proposal to a peer, with no wait for Raft's loop.
 	forward func(*raftpb.Message)
 	// leaderOnly gives the only term in which one of etcd's own revocations or checkpoints may be logged. It may amend it.
@@ -173,6 +174,7 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 	}
 	p.hearing.hear(m)
 	p.leaders.hear(m)
+	p.share.hearFollower(m)
 	if p.unapplied.refuses(m) {
 		return nil
 	}
@@ -187,6 +189,9 @@ func (p *raftPort) step(ctx context.Context, m *raftpb.Message) error {
 			data = m.Entries[0].GetData()
 		}
 		return p.enter(&proposal{ctx: ctx}, func(ctx context.Context) error {
+			if err := p.share.admit(ctx, data); err != nil {
+				return err
+			}
 			return p.inTurn(ctx, data, func(ctx context.Context) error { return p.logins.InTurn(ctx, m, p.Node.Step) })
 		})
 	} else if p.frozen() {
@@ -219,6 +224,7 @@ func (s portSender) Send(messages []*raftpb.Message) {
 	s.port.whole.noteSent(messages)
 	if !s.port.frozen() {
 		markHeartbeats(messages)
+		s.port.share.tellLeader(messages)
 		s.Transporter.Send(s.repeats.without(messages, time.Now()))
 	}
 }

@@ -63,7 +63,14 @@ func (p *raftPort) propose(ctx context.Context, data []byte) error {
 			entry.data, hand = nil, func(ctx context.Context) error { return p.proposeAsLeader(ctx, own) }
 		}
 	}
-	return p.enter(entry, func(ctx context.Context) error { return p.inTurn(ctx, data, hand) })
+	return p.enter(entry, func(ctx context.Context) error {
+		if ofTenant(ctx) && p.leaders.leads() {
+			if err := p.share.admit(ctx, data); err != nil {
+				return err
+			}
+		}
+		return p.inTurn(ctx, data, hand)
+	})
 }
 
 // inTurn hands a proposal on once nothing holds it back.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/durable"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
@@ -61,7 +62,7 @@ func (s *arrivingSnapshot) find() {
 	now, _ := filepath.Glob(s.pattern)
 	if i := slices.IndexFunc(now, func(path string) bool { return !slices.Contains(s.earlier, path) }); i >= 0 {
 		if f, err := os.Open(now[i]); err == nil {
-			s.file, s.trickle = f, durable.NewTrickle(f)
+			s.file, s.trickle = f, durable.NewTrickle(f, diskshare.Awaited)
 		}
 	}
 }

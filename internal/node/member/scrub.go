@@ -8,9 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/rows"
+	"requorum/internal/durable/budget"
 	"requorum/internal/node/keystore"
 	"requorum/internal/node/keystore/index"
 	"requorum/internal/node/pace"
@@ -28,6 +30,8 @@ const (
 	scrubLife = 3 * time.Hour
 	// scrubPoll is how often a scrub looks whether its machine's turn is free.
 	scrubPoll = 100 * time.Millisecond
+	// slowestScrub is in bytes a second. It is the least that standing work gets of a busy disk.
+	slowestScrub = 8_000_000
 )
 
 // scrub is one reading of the whole database.
@@ -95,12 +99,12 @@ func (m *member) scrubInTurn(ctx context.Context, db *sums.Backend) error {
 // scrubNow checks every row and the index.
 func (m *member) scrubNow(ctx context.Context, db *sums.Backend) error {
 	defer threads.Toil(1)()
-	began, paced := time.Now(), m.background()
+	began := time.Now()
 	names := rowNames{seed: maphash.MakeSeed(), through: fleet.Revision(m.node.store.Rev())}
-	if err := db.ScrubAtPace(ctx, paced.read, names.add); err != nil {
+	if err := db.ScrubAtPace(ctx, paceScrub(), names.add); err != nil {
 		return err
 	}
-	if err := m.node.store.ScrubIndex(ctx, paced.pass); err != nil {
+	if err := m.node.store.ScrubIndex(ctx, budget.Read(diskshare.Standing).Pass); err != nil {
 		return err
 	}
 	survey := m.node.store.Survey()
@@ -112,9 +116,15 @@ func (m *member) scrubNow(ctx context.Context, db *sums.Backend) error {
 	return nil
 }
 
+// paceScrub returns what must be told of each read of a scrub, since those bypass the page cache.
+func paceScrub() func(bytes int) {
+	account := budget.Open(diskshare.Standing)
+	return func(bytes int) { account.Spend(diskshare.CostOf(int64(bytes), 1)) }
+}
+
 // endTurnIfHung lets the machine's other members scrub if this one's volume hangs. It returns what calls that off.
 func endTurnIfHung(turn turns.Turn, bytes int64) (stop func() bool) {
-	return time.AfterFunc(copySilence+2*time.Duration(bytes/besideCopyRate)*time.Second, turn.End).Stop
+	return time.AfterFunc(copySilence+2*time.Duration(bytes/slowestScrub)*time.Second, turn.End).Stop
 }
 
 // rowNames has a hash of the key and the revision of each row that a scrub has read, to check the index by.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/durable/budget"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/sums"
@@ -97,7 +98,9 @@ func (m *member) upload(ctx context.Context, req copyRequest, made outgoing, tur
 	defer threads.Toil(2)()
 	stuck := time.AfterFunc(copySilence, cancel)
 	defer stuck.Stop()
+	reading := budget.Read(classOfCopy(req.Urgent))
 	stream := convey(ctx, func() {
+		reading.Pass(partBytes)
 		rest(turn.GivesWay)
 		stuck.Reset(copySilence)
 	}, func(w io.Writer) error {

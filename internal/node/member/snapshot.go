@@ -7,13 +7,16 @@ import (
 	"net/http"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/room"
+	"requorum/internal/durable/budget"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/turns"
@@ -26,7 +29,7 @@ func (m *member) snapshot(ctx context.Context, id fleet.Identity, w http.Respons
 		return err
 	}
 	defer snapshot.Close()
-	return sendSnapshot(impatientWriter{w}, snapshot)
+	return sendSnapshot(awaitedWriter(w), snapshot)
 }
 
 // currentExport passes the gate, as a read does.
@@ -55,7 +58,7 @@ func (m *member) exportUnopened(_ context.Context, id fleet.Identity, w http.Res
 	if m.gate.Opened() { // the copy would be dated at the opening, and may have later writes
 		return fleet.Refuse(fleet.Mismatch, "generation %d has opened", id.Generation())
 	}
-	return sendSnapshot(impatientWriter{w}, snapshot)
+	return sendSnapshot(awaitedWriter(w), snapshot)
 }
 
 func sendSnapshot(out io.Writer, snapshot backend.Snapshot) error {
@@ -82,19 +85,40 @@ func (w impatientWriter) Write(p []byte) (int, error) {
 	return w.ResponseWriter.Write(p)
 }
 
+// pacedWriter holds the reading of what is written to its share of the disk.
+type pacedWriter struct {
+	io.Writer
+	reading *budget.Reading
+}
+
+func awaitedWriter(w http.ResponseWriter) io.Writer {
+	return pacedWriter{impatientWriter{w}, budget.Read(diskshare.Awaited)}
+}
+
+func (w pacedWriter) Write(p []byte) (int, error) {
+	w.reading.Pass(len(p))
+	return w.Writer.Write(p)
+}
+
 var errStalledDownload = status.Error(codes.DeadlineExceeded, "requorum: the client has stopped reading its snapshot")
 
 // download runs a tenant's, and ends it if it stalls.
 func (m *member) download(handler grpc.StreamHandler) grpc.StreamHandler {
 	return func(_ any, s grpc.ServerStream) error {
-		return handler(etcdhooks.SnapshotServer(m.node.EtcdServer, m.export), impatientStream{s})
+		return handler(etcdhooks.SnapshotServer(m.node.EtcdServer, m.export), impatientStream{s, budget.Read(diskshare.Awaited)})
 	}
 }
 
-type impatientStream struct{ grpc.ServerStream }
+type impatientStream struct {
+	grpc.ServerStream
+	reading *budget.Reading
+}
 
 // SendMsg leaves a send that is stuck behind. Only the handler's return ends that.
 func (s impatientStream) SendMsg(m any) error {
+	if part, ok := m.(*pb.SnapshotResponse); ok {
+		s.reading.Pass(len(part.GetBlob()))
+	}
 	sent := make(chan error, 1)
 	go func() { sent <- s.ServerStream.SendMsg(m) }()
 	select {

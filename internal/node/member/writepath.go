@@ -25,6 +25,7 @@ import (
 //  6. etcd checks it, makes its entry, and proposes that to raftPort, which stands in for Raft's node (proposals.go).
 //  7. raftPort holds it while the member is frozen or has too much to apply (unapplied.go). It then puts it in order with
 //     leases and logins (leases.Order and logins.Order), and hands it to the leader of one term.
+//     The leader holds it while the tenant is over its share of a disk (diskshare.go).
 //  8. Each voter saves it with mirroredLog.Save, which writes to the volume and the mirrors at once (log.go).
 //     A follower's acknowledgement waits until its mirrors have the entry (acks.go).
 //  9. Once a majority has it, each member vets it and applies it (node.start in port.go), and sums adds its rows to the checksums.

@@ -263,6 +263,9 @@ func (s *Set) listen(l *link, salt saves.Salt, in io.Reader, sent <-chan sending
 		if err != nil {
 			return err
 		}
+		if s.config.Shared != nil {
+			s.config.Shared(answer.Share)
+		}
 		var save sending
 		select {
 		case save = <-sent:

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
@@ -48,6 +49,8 @@ type Config struct {
 	Changed func()
 	// Answered, if set, is told how long a mirror took over each save, once it is aligned.
 	Answered func(time.Duration)
+	// Shared, if set, is told the share of its disk that a keeper gives its mirror, with each answer.
+	Shared func(diskshare.Rate)
 }
 
 // Mark numbers the saves of one process.

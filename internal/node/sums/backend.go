@@ -3,12 +3,15 @@ package sums
 import (
 	"bytes"
 	"context"
+	"io"
+	"os"
 	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcdhooks"
 )
@@ -32,8 +35,10 @@ type Backend struct {
 	indexed bool
 	// inUse, if set, returns the backend that its server has by now.
 	inUse func() *Backend
-	// workers, if set, is as in Guard. Without it, a compaction takes no rests.
-	workers func() int
+	// paceSweep, if set, is as in Guard. Without it, a compaction takes no rests.
+	paceSweep func(diskshare.Cost)
+	// writePages, if set, is as in Guard.
+	writePages func(*os.File) io.WriterAt
 	// closing guards closed, which is set once bbolt's database is to be closed for good.
 	closing sync.RWMutex
 	closed  bool
@@ -76,6 +81,9 @@ func Wrap(raw backend.Backend, t *Table, fail func(error)) *Backend {
 
 // beforeCommit is called with the writer and the shared reader locked.
 func (b *Backend) beforeCommit(etcds backend.Hooks, tx backend.UnsafeReadWriter) {
+	if b.writePages != nil {
+		etcdhooks.WritePagesWith(b.Backend, b.writePages)
+	}
 	if etcds != nil {
 		etcds.OnPreCommitUnsafe(b.batch.writer)
 	}

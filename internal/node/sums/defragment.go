@@ -10,8 +10,10 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
+	"requorum/internal/durable/budget"
 	"requorum/internal/node/etcdhooks"
 )
 
@@ -20,9 +22,9 @@ import (
 
 const (
 	// Each turn at the batch's lock reads up to turnRows, and up to turnBytes.
-	turnRows, turnBytes = 1000, 8 << 20
-	// The copy is committed after commitRows, or commitBytes.
-	commitRows, commitBytes = 10_000, 32 << 20
+	turnRows, turnBytes = 1000, 2 << 20
+	// The copy is committed after commitRows, or commitBytes. Every sync on the disk may wait behind one commit.
+	commitRows, commitBytes = 10_000, 2 << 20
 	// packedFill is how full etcd leaves the pages of a copy.
 	packedFill = 0.9
 )
@@ -33,6 +35,9 @@ var errReplaced = fleet.Refuse(fleet.Busy, "the database is being replaced by a 
 type packedCopy struct {
 	b  *Backend
 	db *bbolt.DB
+	// account pays for the pages that are written, and reading for those that were not in memory.
+	account *budget.Account
+	reading *budget.Reading
 	// next is the place of the first key row that has not been read, and keys is the total of those that the copy has.
 	next keyRow
 	keys total
@@ -100,13 +105,14 @@ func (b *Backend) beginCopy() (*packedCopy, error) {
 	if err != nil {
 		return nil, errors.Join(err, os.Remove(file.Name()))
 	}
-	return &packedCopy{b: b, db: db}, nil
+	return &packedCopy{b: b, db: db, account: budget.Open(diskshare.Awaited), reading: budget.Read(diskshare.Awaited)}, nil
 }
 
 // advance makes one commit of the copy.
 func (c *packedCopy) advance() (caughtUp bool, _ error) {
+	var size int
 	err := c.db.Update(func(tx *bbolt.Tx) error {
-		for rows, size := 0, 0; !caughtUp && rows < commitRows && size < commitBytes; {
+		for rows := 0; !caughtUp && rows < commitRows && size < commitBytes; {
 			var t turn
 			if err := c.b.withBatch(func() { c.b.packed, t = c, c.read() }); err != nil {
 				return err
@@ -121,6 +127,10 @@ func (c *packedCopy) advance() (caughtUp bool, _ error) {
 		}
 		return nil
 	})
+	if !caughtUp { // or the writes of a wait would be left for the last turn, under the lock
+		c.reading.Pass(size)
+		c.account.Spend(diskshare.CostOf(int64(size), writesPerCommit))
+	}
 	return caughtUp, err
 }
 

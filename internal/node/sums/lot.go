@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
+	"requorum/internal/core/diskshare"
+	"requorum/internal/durable/budget"
 	"requorum/internal/node/threads"
 )
 
@@ -23,8 +25,8 @@ const (
 	stepBytes, stepRows, stepPlaces = 4 << 20, 1000, 24
 	// bbolt merges a leaf that is left with one row into the leaf before. Reading the rowsBefore a deleted one brings that in.
 	rowsBefore = 2
-	// longestRest keeps a compaction among the workers that others count.
-	longestRest = time.Second
+	// A commit writes a leaf and a branch for each place, and ends in two syncs.
+	writesPerPlace, writesPerCommit = 2, 2
 	// crampedRest is how often a compaction that waits for room looks again.
 	crampedRest = 100 * time.Millisecond
 )
@@ -66,9 +68,10 @@ func (b *Backend) DeleteRows(ctx context.Context, keys [][]byte, stepped func(ro
 			time.Sleep(crampedRest)
 			continue
 		}
-		began := time.Now()
+		bytesBefore, readsBefore := budget.Fetched()
 		var step [][]byte
-		step, keys = b.readStep(keys)
+		var places int
+		step, keys, places = b.readStep(keys)
 		b.batch.LockOutsideApply()
 		locked := time.Now()
 		for _, key := range step {
@@ -76,24 +79,20 @@ func (b *Backend) DeleteRows(ctx context.Context, keys [][]byte, stepped func(ro
 		}
 		b.batch.Unlock() // which commits
 		stepped(len(step), time.Since(locked))
-		if b.workers != nil && len(keys) > 0 {
-			time.Sleep(restAfter(time.Since(began), b.workers()))
+		if b.paceSweep != nil {
+			bytes, reads := budget.Fetched()
+			b.paceSweep(diskshare.CostOf(bytes-bytesBefore, reads-readsBefore+places*writesPerPlace+writesPerCommit))
 		}
 	}
 }
 
-// restAfter leaves the disk to clients for half of the time, and divides the rest among the workers. It is
-// bounded, since a step that a stalled disk has held up says nothing of the work's cost.
-func restAfter(step time.Duration, workers int) time.Duration {
-	return min(step*time.Duration(2*workers-1), longestRest)
-}
-
-// readStep brings the next step's pages into memory. It returns that step's whole keys, and the keys that are left.
-func (b *Backend) readStep(keys [][]byte) (step, left [][]byte) {
+// readStep brings the next step's pages into memory. It returns that step's whole keys, the keys that are left,
+// and in how many places the step's rows lie.
+func (b *Backend) readStep(keys [][]byte) (step, left [][]byte, places int) {
 	tx := b.ConcurrentReadTx()
 	defer tx.RUnlock()
 	var unread keyRow
-	for size, places := 0, 0; len(keys) > 0 && size < stepBytes && len(step) < stepRows && places < stepPlaces; keys = keys[1:] {
+	for size := 0; len(keys) > 0 && size < stepBytes && len(step) < stepRows && places < stepPlaces; keys = keys[1:] {
 		b.mu.RLock()
 		rows := b.keys.upTo(place(keys[0]), rowsBefore+1)
 		b.mu.RUnlock()
@@ -114,7 +113,7 @@ func (b *Backend) readStep(keys [][]byte) (step, left [][]byte) {
 			}
 		}
 	}
-	return step, keys
+	return step, keys, places
 }
 
 // wouldOverdraw reports whether a step must wait. While a snapshot is open, no page that it frees can be used again.

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+
+	"requorum/internal/core/diskshare"
 )
 
 // halfDeleted has large values, of which every other is deleted.
@@ -104,17 +106,13 @@ func TestARangeBetweenBareRevisionsIsNoCompactions(t *testing.T) {
 	})
 }
 
-func TestACompactionRestsLongerBesideOtherWork(t *testing.T) {
+func TestACompactionPaysForEachStep(t *testing.T) {
 	s := halfDeleted(t, newPath(t), 40)
 	defer s.close()
-	var asked atomic.Int64
-	s.backend.(*Backend).workers = func() int { asked.Add(1); return 1 }
+	var paid atomic.Int64
+	s.backend.(*Backend).paceSweep = func(c diskshare.Cost) { paid.Add(int64(c)) }
 	<-s.compact(s.Rev())
-	require.Positive(t, asked.Load())
-	const step = 10 * time.Millisecond
-	for _, workers := range []int{1, 2, 17} {
-		require.Equal(t, (step+restAfter(step, workers))/2, step*time.Duration(workers), "together they use half of the time")
-	}
+	require.GreaterOrEqual(t, diskshare.Cost(paid.Load()), (writesPerPlace+writesPerCommit)*diskshare.Request)
 }
 
 func TestACompactionOnAShortDiskWaitsForAnOpenSnapshot(t *testing.T) {

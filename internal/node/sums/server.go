@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/boltfile"
 	"requorum/internal/node/etcdhooks"
@@ -26,8 +28,10 @@ import (
 type Guard struct {
 	// Fail is as for Wrap.
 	Fail func(error)
-	// Workers, if set, is called between the steps of a compaction, and returns how many such jobs share the disk.
-	Workers func() int
+	// PaceSweep, if set, is told what each step of a compaction has cost the disk, and may wait.
+	PaceSweep func(diskshare.Cost)
+	// WritePages, if set, makes what each commit's pages are written through.
+	WritePages func(*os.File) io.WriterAt
 	// Admit, if set, may refuse a sound snapshot from the leader.
 	Admit func(*Table) error
 	// Cramped, if set, reports whether the disk can't spare so many bytes.
@@ -172,7 +176,8 @@ func (g *Guard) wrap(raw backend.Backend, p *proof) *Backend {
 	b := Wrap(raw, p.table, g.Fail)
 	b.applying = etcdhooks.ConsistentIndex(g.server).ConsistentIndex
 	b.inUse, b.cramped = g.Backend, g.Cramped
-	b.workers = g.Workers
+	b.paceSweep = g.PaceSweep
+	_ = b.withBatch(func() { b.writePages = g.WritePages }) // etcd's timer may commit at any moment, and it is not closed yet
 	b.holdInstalls = func() (func(), bool) {
 		g.receiving.Lock()
 		return g.receiving.Unlock, g.awaited > fleet.Index(b.applying())

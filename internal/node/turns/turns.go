@@ -10,7 +10,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -71,13 +70,6 @@ func lock(path string, how int) (_ *os.File, free bool) {
 
 // GivesWay reports whether a routine copy should rest now.
 func (t Turn) GivesWay() bool { return t.rival != "" && isTaken(t.rival) }
-
-// AnyTaken reports whether the machine is sending or receiving a copy.
-func AnyTaken(dir string) bool {
-	return slices.ContainsFunc([]Way{In, Out, In.For(true), Out.For(true)}, func(way Way) bool {
-		return isTaken(filepath.Join(dir, string(way))) || isTaken(filepath.Join(dir, string(way+urgently)))
-	})
-}
 
 func isTaken(path string) bool {
 	file, free := lock(path, unix.LOCK_SH)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/mirror"
 )
@@ -18,6 +19,8 @@ type Answer struct {
 	// Base is the entry that the mirror's log begins after, and Full is set at its size limit.
 	Base fleet.Index `json:"base,omitempty"`
 	Full bool        `json:"full,omitempty"`
+	// Share is the most that the mirror may take of the keeper's disk just now, if there is a limit.
+	Share diskshare.Rate `json:"share,omitzero"`
 }
 
 // WriteAnswer sends an answer.

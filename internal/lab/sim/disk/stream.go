@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/durable"
 
 	"golang.org/x/sync/errgroup"
@@ -113,7 +114,7 @@ func Receive(r io.Reader, dir string) error {
 		case p.Mode.IsRegular():
 			_ = file.Close() // the sync at the end reports a failed write
 			if file, err = root.OpenFile(p.Path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, p.Mode.Perm()); err == nil {
-				trickle, err = durable.NewTrickle(file), file.Truncate(p.Size)
+				trickle, err = durable.NewTrickle(file, diskshare.Awaited), file.Truncate(p.Size)
 			}
 		}
 	}

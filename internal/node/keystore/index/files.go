@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/durable"
 )
 
@@ -75,7 +76,7 @@ func (r *run) save(ctx context.Context, dir string) (*run, error) {
 
 func (c *content) writeTo(ctx context.Context, f *os.File) error {
 	var buffer []byte
-	for out, at := durable.NewTrickle(f), int64(0); at < c.size(); at += heldBytes {
+	for out, at := durable.NewTrickle(f, diskshare.Awaited), int64(0); at < c.size(); at += heldBytes {
 		piece, err := c.read(at, int(min(heldBytes, c.size()-at)), &buffer)
 		if err == nil {
 			_, err = out.Write(piece)

@@ -71,10 +71,38 @@ paths:
       operationId: listEvents
       parameters:
         - {name: cluster, in: query, description: Only this cluster's., schema: {type: string}}
+        - {name: since, in: query, description: Only those from this time on., schema: {type: string, format: date-time}}
       responses:
         "200":
-          description: The last 20 changes to each cluster and the last 200 to the fleet, from the oldest.
+          description: The last 100,000 changes to the fleet and its clusters, from the oldest.
           content: {application/json: {schema: {$ref: "#/components/schemas/EventList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /copies:
+    get:
+      operationId: listCopies
+      responses:
+        "200":
+          description: The databases that are being copied now, with the longest time left first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CopyList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /top:
+    get:
+      operationId: getTop
+      responses:
+        "200":
+          description: The load and latency of each cluster and machine that has had work in the last 5 to 20 seconds, with the busiest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Top"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /usage:
+    get:
+      operationId: getUsage
+      parameters:
+        - {name: since, in: query, required: true, description: When the period begins., schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: When it ends. The default is now., schema: {type: string, format: date-time}}
+      responses:
+        "200":
+          description: What each cluster has used, including those that were deleted in the period.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
         default: {$ref: "#/components/responses/Error"}
   /upgrade:
     get:
@@ -201,6 +229,97 @@ components:
       required: [events]
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+    Copy:
+      type: object
+      required: [cluster, volume, machine, bytes, totalBytes, bytesPerSecond]
+      properties:
+        cluster: {type: string}
+        volume: {type: string, description: The member that receives it.}
+        machine: {type: string}
+        source: {type: string, description: The volume of the member that sends it. It is absent for the backup store.}
+        sourceMachine: {type: string}
+        bytes: {type: integer, description: What has arrived.}
+        totalBytes: {type: integer, description: "The most that it will take. Free space is not sent, so a copy may end early."}
+        bytesPerSecond: {type: integer, description: Over the last 5 to 10 seconds.}
+        secondsLeft: {type: integer, description: It is absent if the copy has no rate.}
+        installing: {type: boolean, description: All of it has arrived.}
+    CopyList:
+      type: object
+      required: [copies]
+      properties:
+        copies: {type: array, items: {$ref: "#/components/schemas/Copy"}}
+    Top:
+      type: object
+      required: [at, seconds, clusters, machines, unheard]
+      properties:
+        at: {type: string, format: date-time}
+        seconds: {type: number, description: The time that the figures cover.}
+        clusters: {type: array, items: {$ref: "#/components/schemas/ClusterLoad"}}
+        machines: {type: array, items: {$ref: "#/components/schemas/MachineLoad"}}
+        unheard: {type: array, items: {type: string}, description: The machines that gave no figures. Their members' work is left out.}
+    ClusterLoad:
+      type: object
+      required: [name, readsPerSecond, writesPerSecond, failedPerSecond, readP99Seconds, writeP99Seconds, writeMeanSeconds, queueSeconds, diskSeconds, peersSeconds, mirrorSeconds]
+      properties:
+        name: {type: string}
+        readsPerSecond: {type: number}
+        writesPerSecond: {type: number, description: Every transaction counts as a write.}
+        failedPerSecond: {type: number, description: "Calls that were refused, timed out, or could not be answered."}
+        readP99Seconds: {type: number}
+        writeP99Seconds: {type: number}
+        writeMeanSeconds: {type: number, description: The sum of the four parts below.}
+        queueSeconds: {type: number, description: The wait for a turn at the member.}
+        diskSeconds: {type: number, description: The wait for the leader's volume.}
+        peersSeconds: {type: number, description: "The network, the followers, and applying the write."}
+        mirrorSeconds: {type: number, description: The further wait for the leader's mirrors.}
+    MachineLoad:
+      type: object
+      required: [name, zone, readsPerSecond, writesPerSecond, failedPerSecond, readP99Seconds, writeP99Seconds, writeMeanSeconds, entriesPerSecond, diskSeconds, mirrorSeconds, cpuBusy, diskBusy]
+      properties:
+        name: {type: string}
+        zone: {type: string}
+        readsPerSecond: {type: number}
+        writesPerSecond: {type: number}
+        failedPerSecond: {type: number}
+        readP99Seconds: {type: number}
+        writeP99Seconds: {type: number}
+        writeMeanSeconds: {type: number}
+        entriesPerSecond: {type: number, description: "Entries that its members save, as leaders or followers."}
+        diskSeconds: {type: number, description: How long an entry waits for its disk.}
+        mirrorSeconds: {type: number, description: How long its members' mirrors take to sync a save.}
+        cpuBusy: {type: number, description: "The share of its cores that is in use, from 0 to 1."}
+        diskBusy: {type: number, description: "The share of the time in which its disk has work, or 0 if that can't be measured."}
+    Usage:
+      type: object
+      required: [since, until, clusters, unknown]
+      properties:
+        since: {type: string, format: date-time, description: "The request's, rounded down to an hour, or to a day of UTC if it reaches back more than 47 hours."}
+        until: {type: string, format: date-time, description: "The request's, rounded in the same way, or else now."}
+        clusters: {type: array, items: {$ref: "#/components/schemas/ClusterUsage"}}
+        unknown: {type: array, items: {$ref: "#/components/schemas/Span"}, description: The times for which there are no accounts. They add no byte-hours.}
+    Span:
+      type: object
+      required: [from, to]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+    ClusterUsage:
+      type: object
+      required: [name, uid, deleted, seconds, byteHours, reads, writes, failed, backupBytes, someUncounted, downSeconds, availability, downUnsure]
+      properties:
+        name: {type: string}
+        uid: {type: string}
+        deleted: {type: boolean}
+        seconds: {type: number, description: How much of the period it existed for.}
+        byteHours: {type: number, description: Of one copy of its database.}
+        reads: {type: integer}
+        writes: {type: integer}
+        failed: {type: integer}
+        backupBytes: {type: integer, description: What was written to the backup store.}
+        someUncounted: {type: boolean, description: "Those four counts may be too low, as when a machine has died."}
+        downSeconds: {type: number}
+        availability: {type: number, description: "The share of its seconds in which it was not down, from 0 to 1."}
+        downUnsure: {type: boolean, description: It may have been down for longer.}
     Ticket:
       type: object
       required: [ticket]

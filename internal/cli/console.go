@@ -66,9 +66,11 @@ func (v consoleView) Status(ctx context.Context) (any, error) {
 	v.g.showBanner(&banner, status)
 	return struct {
 		api.Status
-		Banner   string `json:"banner"`
-		TimeLeft string `json:"timeLeft"`
-	}{status, banner.String(), timeLeft(status)}, err
+		Banner     string  `json:"banner"`
+		TimeLeft   string  `json:"timeLeft"`
+		LeftToCopy string  `json:"leftToCopy"`
+		CopyRows   [][]any `json:"copyRows,omitempty"`
+	}{status, banner.String(), timeLeft(status), leftToCopy(status), copyRows(status.Copies, 2*copiesShown)}, err
 }
 
 func (v consoleView) Cluster(ctx context.Context, name fleet.ClusterName) (any, error) {
@@ -86,7 +88,8 @@ func (v consoleView) Cluster(ctx context.Context, name fleet.ClusterName) (any, 
 		Next           string       `json:"next,omitempty"`
 		VolumeVerdicts []string     `json:"volumeVerdicts"`
 		MirrorVerdicts []string     `json:"mirrorVerdicts"`
-	}{Explanation: e, Words: words.String(), Options: planOf(e.Assessment, time.Now()).Options}
+		CopyRows       [][]any      `json:"copyRows,omitempty"`
+	}{Explanation: e, Words: words.String(), Options: planOf(e.Assessment, time.Now()).Options, CopyRows: copyRows(e.Copies, len(e.Copies))}
 	if e.Block != nil && e.Record.Override == nil {
 		view.Next = v.g.command("plan %s", name)
 	}

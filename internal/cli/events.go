@@ -21,8 +21,8 @@ func eventsCommand(g *globals) *cobra.Command {
 	var since time.Duration
 	cmd := &cobra.Command{
 		Use: "events [CLUSTER]", Short: "List who changed what",
-		Long: "List the last 20 changes to each cluster, deleted ones too, and the last 200 to the whole fleet.\n" +
-			"The operators' logs have them all. For recoveries, see `requorum report`.",
+		Long: "List the last 100,000 changes to the fleet and its clusters, deleted ones too. The backup store keeps them all,\n" +
+			"under ~operators/FLEET/events/. For recoveries, see `requorum report`.",
 		Example: "  requorum events billing\n  requorum events --by provisioner/portal --since 24h",
 		Args:    cobra.MaximumNArgs(1), ValidArgsFunction: g.completeClusters(),
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, args []string) error {

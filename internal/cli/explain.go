@@ -57,6 +57,10 @@ func (g *globals) showExplanation(w io.Writer, e access.Explanation) {
 	showVolumes(w, e.Assessment)
 	fmt.Fprintln(w)
 	showMirrors(w, e.Assessment)
+	if len(e.Copies) > 0 {
+		showCopies(w, e.Copies, len(e.Copies))
+		fmt.Fprintln(w)
+	}
 	g.showConclusion(w, e.Assessment)
 	g.showSalvage(w, e)
 	if len(e.Certificates) > 0 {

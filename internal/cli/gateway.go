@@ -107,6 +107,13 @@ func carryClients(ctx context.Context, site hosts.Site, part hosts.Part, creds *
 	if port := part.Gateway.SharedPort; port != 0 {
 		cfg.Shared = net.JoinHostPort(part.Gateway.Bind, fmt.Sprint(port))
 	}
+	host, _ := os.Hostname() // without it, only gateways that share a certificate can't be told apart
+	cfg.Tell = func(ctx context.Context, traffic api.Traffic) {
+		traffic.Host = host
+		for _, operator := range part.Operators {
+			go hosts.AskAny(ctx, client, []string{operator}, api.TellTraffic, traffic) //nolint:errcheck // it is told again soon
+		}
+	}
 	cfg.Handover = &gateway.Handover{Dir: string(site), Holder: portHolder}
 	return gateway.Carry(ctx, cfg)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -105,6 +107,31 @@ func ledgerRescueCommand(g *globals) *cobra.Command {
 	return cmd
 }
 
+// rebuildShownEvery is often enough to show that a rebuild goes on, and seldom enough for a log.
+const rebuildShownEvery = 5 * time.Second
+
+// followRebuild prints how far a rebuild has come, until stop is called.
+func followRebuild(ctx context.Context, replicas ledger.Remote, w io.Writer) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var following sync.WaitGroup
+	following.Go(func() {
+		for tick := time.Tick(rebuildShownEvery); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-tick:
+			}
+			if progress := replicas.Progress(ctx); progress != "" {
+				fmt.Fprintf(w, "%s.\n", oneLine(progress))
+			}
+		}
+	})
+	return func() {
+		cancel()
+		following.Wait()
+	}
+}
+
 func ledgerRebuildCommand(g *globals) *cobra.Command {
 	var (
 		req      ledger.RebuildRequest
@@ -127,8 +154,10 @@ func ledgerRebuildCommand(g *globals) *cobra.Command {
 				return err
 			}
 			fmt.Fprintln(cmd.ErrOrStderr(), "A rebuild first waits out the permissions to serve that the old ledger granted (a minute by default).")
-			rebuilt, err := replicasOf(cmd.Context(), client).Rebuild(cmd.Context(), req)
-			if err != nil {
+			replicas := replicasOf(cmd.Context(), client)
+			stop := followRebuild(cmd.Context(), replicas, cmd.ErrOrStderr())
+			rebuilt, err := replicas.Rebuild(cmd.Context(), req)
+			if stop(); err != nil {
 				return g.try(err, "ledger status")
 			}
 			return g.print(cmd, rebuilt, func(w io.Writer) {

@@ -172,6 +172,9 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 			facts.row("Progress", fmt.Sprintf("%d down now, %d at the worst", n.Down(), i.Peak))
 		}
 		facts.row("Limited by", i.Limit)
+		if left := leftToCopy(s); left != "" {
+			facts.row("Left to copy", left)
+		}
 		if left := timeLeft(s); left != "" {
 			facts.row("Time left", left)
 		}
@@ -223,6 +226,10 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 		facts.row("Drained", firstFew(drains, namesShown))
 	}
 	facts.flush()
+	if len(s.Copies) > 0 {
+		fmt.Fprintln(w)
+		showCopies(w, s.Copies, copiesShown)
+	}
 	g.showBlocked(w, s)
 }
 

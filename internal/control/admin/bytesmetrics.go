@@ -11,6 +11,7 @@ var (
 	sizeMetric     = describe("machine_bytes", "Disk and memory of a zone's live machines.", "zone", "resource")
 	freeMetric     = describe("machine_free_bytes", "What is free of that.", "zone", "resource")
 	shortMetric    = describe("machines_short", "Live machines that are down to their reserve.", "zone", "resource")
+	toCopyMetric   = describe("bytes_to_copy", "What the missing members of clusters that are short or recovering will hold.")
 	databaseMetric = describe("database_bytes", "The sum of the clusters' databases, one copy of each.")
 )
 

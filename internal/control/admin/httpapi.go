@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"requorum/client"
 	"requorum/internal/core/fleet"
@@ -36,6 +37,9 @@ func (s *Server) routes() map[string]route {
 		"DELETE /api/v1/clusters/{name}":            {api.Delete.Admit, s.deleteCluster},
 		"POST /api/v1/clusters/{name}/certificates": {api.AdmitTenant.Admit, s.certify},
 		"GET /api/v1/events":                        {api.ListEvents.Admit, s.getEvents},
+		"GET /api/v1/copies":                        {api.ListCopies.Admit, s.getCopies},
+		"GET /api/v1/top":                           {api.GetTop.Admit, s.getTop},
+		"GET /api/v1/usage":                         {api.GetUsage.Admit, s.getUsage},
 		"GET /api/v1/upgrade":                       {api.GetUpgrade.Admit, s.getUpgrade},
 		"POST /api/v1/upgrade/finish":               {api.FinishUpgrade.Admit, s.postFinish},
 		"POST /api/v1/tickets":                      {api.DrawTicket.Admit, s.postTicket},
@@ -77,14 +81,21 @@ func errorOf(err error) client.Error {
 	return client.Error{Status: cmp.Or(statuses[refusal.Reason], http.StatusConflict), Reason: string(refusal.Reason), Detail: refusal.Detail}
 }
 
-// onlyParameter keeps a mistyped filter from selecting everything.
-func onlyParameter(r *http.Request, name string) error {
+// onlyParameters keeps a mistyped filter from selecting everything.
+func onlyParameters(r *http.Request, names ...string) error {
 	given, err := url.ParseQuery(r.URL.RawQuery)
-	given.Del(name)
-	if err != nil || len(given) > 0 {
-		return fleet.Refuse(fleet.Invalid, "the only parameter of this call is %s, and it has %.80q", name, r.URL.RawQuery)
+	for _, name := range names {
+		given.Del(name)
 	}
-	return nil
+	switch {
+	case err == nil && len(given) == 0:
+		return nil
+	case len(names) == 0:
+		return fleet.Refuse(fleet.Invalid, "this call takes no parameter, and it has %.80q", r.URL.RawQuery)
+	case len(names) == 1:
+		return fleet.Refuse(fleet.Invalid, "the only parameter of this call is %s, and it has %.80q", names[0], r.URL.RawQuery)
+	}
+	return fleet.Refuse(fleet.Invalid, "the only parameters of this call are %s, and it has %.80q", strings.Join(names, " and "), r.URL.RawQuery)
 }
 
 func nameIn(r *http.Request) fleet.ClusterName { return fleet.ClusterName(r.PathValue("name")) }
@@ -99,7 +110,7 @@ func (s *Server) present(c fleet.Cluster) client.Cluster {
 
 func (s *Server) listClusters(ctx context.Context, r *http.Request) (any, error) {
 	selectors := r.URL.Query()["label"]
-	if err := cmp.Or(onlyParameter(r, "label"), fleet.CheckSelectors(selectors), s.Store.Sync(ctx)); err != nil {
+	if err := cmp.Or(onlyParameters(r, "label"), fleet.CheckSelectors(selectors), s.Store.Sync(ctx)); err != nil {
 		return nil, err
 	}
 	list := client.ClusterList{Clusters: []client.Cluster{}}
@@ -176,13 +187,16 @@ func (s *Server) certify(ctx context.Context, r *http.Request) (any, error) {
 }
 
 func (s *Server) getEvents(ctx context.Context, r *http.Request) (any, error) {
-	if err := onlyParameter(r, "cluster"); err != nil {
+	since, badSince := timeIn(r, "since")
+	if err := cmp.Or(onlyParameters(r, "cluster", "since"), badSince); err != nil {
 		return nil, err
 	}
 	events, err := s.listEvents(ctx, fleet.ClusterName(r.URL.Query().Get("cluster")))
 	list := client.EventList{Events: []client.Event{}}
 	for _, e := range events {
-		list.Events = append(list.Events, client.Event{At: e.At, By: e.By, Cluster: string(e.Cluster), What: e.What})
+		if !e.At.Before(since) {
+			list.Events = append(list.Events, client.Event{At: e.At, By: e.By, Cluster: string(e.Cluster), What: e.What})
+		}
 	}
 	return list, err
 }

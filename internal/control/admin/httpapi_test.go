@@ -34,12 +34,13 @@ func TestTheOpenAPIFileHasEveryRouteAndField(t *testing.T) {
 	types := []any{
 		client.Spec{}, client.Limits{}, client.Status{}, client.Cluster{}, client.ClusterList{}, client.CertificateRequest{}, client.Certificate{},
 		client.Event{}, client.EventList{}, client.Ticket{}, client.Error{}, client.Upgrade{}, client.Part{}, client.FinishRequest{},
+		client.Copy{}, client.CopyList{}, client.Top{}, client.ClusterLoad{}, client.MachineLoad{}, client.Usage{}, client.Span{}, client.ClusterUsage{},
 	}
 	require.Len(t, file.Components.Schemas, len(types))
 	for _, value := range types {
 		var fields []string
-		for field := range reflect.TypeOf(value).Fields() {
-			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "-" {
+		for _, field := range reflect.VisibleFields(reflect.TypeOf(value)) {
+			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "-" && !field.Anonymous {
 				fields = append(fields, name)
 			}
 		}

@@ -19,7 +19,7 @@ import (
 // Metrics serves /metrics and /members to viewers and admins. Serve it with rpc.Serve, which checks certificates.
 func Metrics(deps Deps) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector{deps}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collector{deps}, deps.Meter, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /debug/pprof/", profiles)
@@ -172,6 +172,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge(endMetric, int(c.Authority.Ends().Unix()), "authority", "")
 	c.Callers.collect(time.Now(), gauge)
 	collectBytes(view, gauge)
+	gauge(toCopyMetric, int(c.copyingLeft(api.Status{At: time.Now()}, view.Clusters, records).bytes))
 	collectTenants(view.Clusters, records, c.unrestorable(), gauge)
 	for resource, steps := range view.Waiting {
 		gauge(waitingMetric, steps, resource)

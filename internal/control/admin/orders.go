@@ -145,6 +145,9 @@ func (s *Server) orderDeletion(ctx context.Context, req api.DeleteRequest, last 
 // recordDeletion is given the record that checkLastWrites read, if the deletion rests on that.
 func (s *Server) recordDeletion(ctx context.Context, req api.DeleteRequest, backedUp bool, checked *fleet.Cluster) error {
 	slog.Warn("asked to delete", "by", rpc.Caller(ctx), "cluster", req.Cluster, "uid", req.UID)
+	if r, _ := s.Store.Peek(req.Cluster); r.UID == req.UID && !r.Deleting {
+		s.Meter.Settle(ctx, req.UID)
+	}
 	err := s.update(doing(ctx, "deleted (UID %s)", req.UID), req.Cluster, func(c *fleet.Cluster) (bool, error) {
 		if c.UID != req.UID {
 			return false, fleet.Refuse(fleet.Mismatch, "%s is now another cluster of the same name", req.Cluster)

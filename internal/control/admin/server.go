@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"requorum/internal/control/ledger"
+	"requorum/internal/control/meter"
 	"requorum/internal/control/upgrade"
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
@@ -68,6 +69,8 @@ type Deps struct {
 	Credentials *pki.Credentials
 	// Upgrade knows which releases run in the fleet.
 	Upgrade *upgrade.Watch
+	// Meter knows what the members are doing.
+	Meter *meter.Meter
 	// Callers is what Guard has seen.
 	Callers *Callers
 	// LendBackups lets a machine use the backups under some names until end is called.
@@ -126,6 +129,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.SucceedFleet.Handle(mux, s.succeedFleet)
 	api.Drain.Handle(mux, s.drain)
 	s.mountMaintenance(mux)
+	s.mountMeter(mux)
 	api.GetUpgrade.Handle(mux, s.upgradeNow)
 	api.FinishUpgrade.Handle(mux, s.finishUpgrade)
 	api.Revoke.Handle(mux, s.revokeAlone)
@@ -153,20 +157,27 @@ func (s *Server) ping(context.Context, rpc.None) (rpc.None, error) {
 	return rpc.None{}, nil
 }
 
-// overview fails until the ledger has been read, since the fleet would look empty. That is not a
+// hasRead fails until the ledger has been read, since the fleet would look empty. That is not a
 // refusal, so that the caller asks another operator.
-func (d Deps) overview() (api.Overview, error) {
+func (d Deps) hasRead() error {
 	select {
 	case <-d.Store.Ready():
-		view := d.Inspector.Overview()
-		view.Maintenance = d.Store.CachedSettings().Maintenance
-		return view, nil
+		return nil
 	default:
 		if wait := d.Store.Waits(); wait != nil {
-			return api.Overview{}, errors.New("the ledger " + wait.String())
+			return errors.New("the ledger " + wait.String())
 		}
-		return api.Overview{}, errors.New("this operator has not yet reached a quorum of the ledger")
+		return errors.New("this operator has not yet reached a quorum of the ledger")
 	}
+}
+
+func (d Deps) overview() (api.Overview, error) {
+	if err := d.hasRead(); err != nil {
+		return api.Overview{}, err
+	}
+	view := d.Inspector.Overview()
+	view.Maintenance = d.Store.CachedSettings().Maintenance
+	return view, nil
 }
 
 // records returns every cluster as this replica last applied it. They must not be changed.

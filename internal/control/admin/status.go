@@ -28,6 +28,13 @@ func (s *Server) status(ctx context.Context, req api.StatusRequest) (api.Status,
 	records := s.records()
 	terrainOf(view, s.Inspector.Floors).expose(view.Clusters, records)
 	status := summarize(view, records, s.Store.CachedSettings(), past, now)
+	status.Copies = s.Meter.Copies(ctx)
+	if status.Incident != nil && status.Pause == nil {
+		s.copyingLeft(status, view.Clusters, records).correct(status.Incident, status.Counts)
+		if status.Incident.Limit == nothingQueued && len(status.Copies) > 0 {
+			status.Incident.Limit = "the copying of databases"
+		}
+	}
 	status.Concentration, status.Release = s.Setup.Operators.Concentration(), api.Release()
 	status.Upgrade = new(s.Upgrade.Last())
 	status.Unrestorable, status.CertificatesEnd = s.unrestorable(), s.noteCertificateEnds(view.Clusters)
@@ -229,6 +236,8 @@ func cause(s api.Status) string {
 // holds counts the clusters that need work and are paused or have nowhere to go, and those with an override under way.
 type holds struct{ paused, pausedDown, unplaced, overridden int }
 
+const nothingQueued = "the steps under way; nothing is queued"
+
 // limit names the one thing that holds progress back most.
 func limit(s api.Status, machines []api.MachineView, held holds) string {
 	room := 0
@@ -261,7 +270,7 @@ func limit(s api.Status, machines []api.MachineView, held holds) string {
 	case s.Maintenance != nil && s.Counts.Degraded > 0 && s.Counts.Down() == 0:
 		return "the maintenance of " + s.Maintenance.Place
 	case working > 0:
-		return "the steps under way; nothing is queued"
+		return nothingQueued
 	case len(s.Blocked) > 0 && s.Blocked[0].Cause != fleet.OutOfReach:
 		return fmt.Sprintf("the blocked clusters, whose commonest cause is %q", s.Blocked[0].Cause)
 	case s.Counts.Blocked > 0:

@@ -15,7 +15,8 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// eventsPrefix has the last changes that orders made to each record. They are written with the change, and outlive the record.
+// An event is written with its change, and outlives the record. It goes to the audit trail (audit.go). Release 0.1 would not
+// list those, so until the fleet's version is raised, eventsPrefix has the last few of each record instead.
 const eventsPrefix = "events/"
 
 // othersPrefix has, under that, the changes that touch no record. They are kept apart, so that many backups push no order out.
@@ -27,23 +28,36 @@ func (s *Store) Events(ctx context.Context, name fleet.ClusterName) ([]fleet.Eve
 		own, _, ownErr := get[[]fleet.Event](ctx, s, eventsPrefix+clusterKey(name))
 		adopting, _, err := get[[]fleet.Event](ctx, s, eventsPrefix+adoptionPrefix+string(name))
 		others, _, othersErr := get[[]fleet.Event](ctx, s, eventsPrefix+othersPrefix+string(name))
-		return inOrder(adopting, own, others), cmp.Or(ownErr, err, othersErr)
+		trail, trailErr := s.audited(ctx, auditOf(name))
+		return inOrder(adopting, own, others, trail), cmp.Or(ownErr, err, othersErr, trailErr)
 	}
 	each, err := list[[]fleet.Event](ctx, s, eventsPrefix)
-	return inOrder(each...), err
+	trail, trailErr := s.audited(ctx, auditPrefix)
+	return inOrder(append(each, trail)...), cmp.Or(err, trailErr)
 }
 
 // ListChange lists a change that has been made outside the records. It can't be taken back, so if the ledger does
 // not answer, only the log has it.
 func (s *Store) ListChange(ctx context.Context, cluster fleet.ClusterName, what string) {
-	e, key := EventOf(ctx, what), eventsPrefix+othersPrefix+string(cluster)
+	e := EventOf(ctx, what)
 	e.Cluster = cluster
 	logEvent(e)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), afterwardsTimeout)
 	defer cancel()
-	if err := update(ctx, s, key, func(events *[]fleet.Event) { *events = e.After(*events) }); err != nil {
+	if err := s.listAlone(ctx, e); err != nil {
 		slog.Warn("a change was not listed among the events", "what", e.What, "error", err)
 	}
+}
+
+func (s *Store) listAlone(ctx context.Context, e fleet.Event) error {
+	if s.FleetVersion() < fleet.Version02 {
+		return update(ctx, s, eventsPrefix+othersPrefix+string(e.Cluster), func(events *[]fleet.Event) { *events = e.After(*events) })
+	}
+	writes, err := auditWrites(e)
+	if err == nil {
+		_, _, err = s.write(ctx, &pb.TxnRequest{Success: writes})
+	}
+	return err
 }
 
 // EventOf says that the caller has done something now.
@@ -63,6 +77,8 @@ func (s *Store) listEvent(key string, e fleet.Event, kept []*mvccpb.KeyValue) ([
 	earlier, _, err := firstOf[[]fleet.Event](s, kept)
 	if err != nil || e.What == "" {
 		return nil, err
+	} else if s.FleetVersion() >= fleet.Version02 {
+		return auditWrites(e)
 	}
 	value, err := encode(e.After(earlier), "")
 	return []*pb.RequestOp{putOp(eventsPrefix+key, value)}, err

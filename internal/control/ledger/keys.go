@@ -33,6 +33,9 @@ var fates = map[string]fate{
 	pagePrefix:        keptAsItIs,
 	eventsPrefix:      keptAsItIs,
 	othersPrefix:      keptAsItIs, // it lies under eventsPrefix
+	auditPrefix:       keptAsItIs, // the backup store has the lost ones, for people to read
+	unstoredPrefix:    keptAsItIs,
+	usagePrefix:       keptAsItIs, // each book goes back together with how far it has counted
 	claimsPrefix:      keptAsItIs, // each ends by itself
 	ticketKey:         keptAsItIs, // a ticket is a revision, and the rebuild's is above them all
 	loginsPrefix:      keptAsItIs, // they count only for the adoption that they name

@@ -64,6 +64,8 @@ func (s *Store) rebuild(ctx context.Context, req RebuildRequest) (Rebuilt, error
 	if err != nil {
 		return Rebuilt{}, err
 	}
+	s.replica.noteProgress("step 5 of 5: waiting for the other operators to take the new ledger")
+	defer s.replica.progress.Store(nil)
 	if err := s.sync(ctx); err != nil { // the rebuild stands, and must not be reported as one to repeat
 		slog.Warn("the ledger was rebuilt, and does not answer yet", "error", err)
 	}
@@ -82,6 +84,8 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 		return Rebuilt{}, fleet.Refuse(fleet.Busy, "%s is already rebuilding the ledger", r.self)
 	}
 	defer s.rebuilding.Unlock()
+	defer r.progress.Store(nil)
+	r.noteProgress("step 1 of 5: making sure that the old ledger has stopped")
 	if err := s.mayRebuild(ctx, req); err != nil {
 		return Rebuilt{}, err
 	}
@@ -122,6 +126,7 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 	left := newCache()
 	survey, err := s.surveyAfterLease(ctx, server, left)
 	if err == nil {
+		r.noteProgress("step 4 of 5: writing the records of %d clusters", len(survey.Clusters))
 		err = s.restateAll(ctx, server, left, survey, lost.rebuilds, override, &out)
 	}
 	if server.HardStop(); err != nil {
@@ -207,13 +212,22 @@ func (s *Store) surveyAfterLease(ctx context.Context, staged *etcdserver.EtcdSer
 		return restate.Survey{}, err
 	}
 	// The seal takes an exchange to spread, and a tenth more allows for the clocks' rates.
-	if lease := max(s.lease, left.settings.LongestLease); !pause(ctx, 2*exchangeEvery+lease+lease/10) {
-		return restate.Survey{}, ctx.Err()
+	lease := max(s.lease, left.settings.LongestLease)
+	for end := time.Now().Add(2*exchangeEvery + lease + lease/10); time.Now().Before(end); {
+		s.replica.noteProgress("step 2 of 5: waiting out the old ledger's permissions to serve, for %s more", time.Until(end).Round(time.Second))
+		if !pause(ctx, min(time.Until(end), time.Second)) {
+			return restate.Survey{}, ctx.Err()
+		}
+	}
+	surveyor := s.surveyor
+	s.replica.noteProgress("step 3 of 5: listing the backups and the volumes")
+	surveyor.Progress = func(what string, done, of int) {
+		s.replica.noteProgress("step 3 of 5: read %d of %d %s", done, of, what)
 	}
 	if err := s.surveyor.Scheduler.VoidCalls(ctx); err != nil {
 		return restate.Survey{}, fmt.Errorf("voiding the old ledger's calls to the scheduler: %w", err)
 	}
-	survey, err := s.surveyor.SurveyAll(ctx, slices.Clone(left.sortedNames()))
+	survey, err := surveyor.SurveyAll(ctx, slices.Clone(left.sortedNames()))
 	if err != nil {
 		return survey, fmt.Errorf("listing the fleet's volumes: %w", err)
 	}

@@ -38,11 +38,13 @@ var errClosed = errors.New("the ledger's replica is closed")
 // replica runs this operator's etcd member whenever its disk is proved current, and otherwise
 // replaces it.
 type replica struct {
-	dir         directory
-	self        fleet.OperatorID
-	peers       peers
-	bind        string
-	quota       int64
+	dir   directory
+	self  fleet.OperatorID
+	peers peers
+	bind  string
+	quota int64
+	// progress is set while it rebuilds the ledger.
+	progress    atomic.Pointer[string]
 	credentials *pki.Credentials
 	client      *http.Client
 	cache       *cache
@@ -140,6 +142,7 @@ func (r *replica) start(ctx context.Context, mux *http.ServeMux, beside ...func(
 	readmit.Handle(mux, r.readmit)
 	promote.Handle(mux, r.promote)
 	status.Handle(mux, r.status)
+	askProgress.Handle(mux, r.tellProgress)
 	mux.HandleFunc("/", r.serveRaft)
 
 	ctx, cancel := context.WithCancel(ctx)

@@ -33,3 +33,22 @@ func (s *Store) Timelines(ctx context.Context, c *fleet.Cluster) ([]fleet.Timeli
 	all, err := list[fleet.Timeline](ctx, s, timelinesOf(c.Spec.Name))
 	return slices.DeleteFunc(all, func(t fleet.Timeline) bool { return t.UID != c.UID }), err
 }
+
+// TimelinesAfter returns the whole fleet's that were written after a version, and the version to ask after next.
+func (s *Store) TimelinesAfter(ctx context.Context, after Version) (all []fleet.Timeline, next Version, _ error) {
+	keys := under(timelinePrefix)
+	keys.MinModRevision = int64(after) + 1
+	kvs, err := s.read(ctx, keys)
+	if err != nil {
+		return nil, after, err
+	}
+	next = after
+	for _, kv := range kvs {
+		t, err := valueOf[fleet.Timeline](kv)
+		if err != nil {
+			return nil, after, err
+		}
+		all, next = append(all, t), max(next, Version(kv.ModRevision))
+	}
+	return all, next, nil
+}

@@ -21,6 +21,7 @@ import (
 	"requorum/internal/control/admin"
 	"requorum/internal/control/adopter"
 	"requorum/internal/control/ledger"
+	"requorum/internal/control/meter"
 	"requorum/internal/control/upgrade"
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
@@ -191,6 +192,7 @@ func Run(ctx context.Context, cfg Config) error {
 		group.Go(func() error { resident.Run(ctx, o.store); return nil })
 	}
 	deps.Report = o.report
+	deps.Meter = &meter.Meter{Store: o.store, Agents: cfg.Agents, World: metered{o}}
 	people := admin.Mount(mux, deps)
 	adoptions := o.mountAdopter(mux, people)
 
@@ -208,7 +210,7 @@ func Run(ctx context.Context, cfg Config) error {
 		func(ctx context.Context) { o.uploadKept(ctx, people) },
 		func(ctx context.Context) { o.finishRestores(ctx, people) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
-		adoptions.Run,
+		adoptions.Run, deps.Meter.Run,
 		o.hints.run, o.listener.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.mendArchives, o.compareWithStore, o.gatherLateBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })

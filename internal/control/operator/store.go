@@ -34,7 +34,7 @@ func (o *Operator) keepStore(ctx context.Context) {
 			_, err = within(ctx, ownEvery, func(ctx context.Context) (rpc.None, error) {
 				revoked := o.store.CachedSettings().Revoked
 				return rpc.None{}, errors.Join(o.store.ShareOverrides(ctx, ""), o.backups.NoteRevokedClients(ctx, o.Authority.Fleet(), revoked),
-					o.store.ShareRevokedAdmins(ctx, revoked), o.store.ShareLostFleet(ctx))
+					o.store.ShareRevokedAdmins(ctx, revoked), o.store.ShareLostFleet(ctx), o.storeEvents(ctx))
 			})
 			err = errors.Join(err, o.checkConditions(ctx))
 		}
@@ -52,6 +52,16 @@ func (o *Operator) keepStore(ctx context.Context) {
 		case <-time.After(wait):
 		}
 	}
+}
+
+// storeEvents is one operator's job, so that the audit trail seldom has an event twice.
+func (o *Operator) storeEvents(ctx context.Context) error {
+	if o.peers.owner("(events)") != o.id {
+		return nil
+	}
+	return o.store.StoreEvents(ctx, func(ctx context.Context, events []fleet.StoredEvent) error {
+		return o.backups.PutEvents(ctx, o.Credentials.Fleet, events)
+	})
 }
 
 // checkConditions fails only if the store could not be tried. What a trial finds, status says.

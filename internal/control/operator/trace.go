@@ -94,9 +94,7 @@ func (w *worker) endStages(ctx context.Context, c *fleet.Cluster) {
 }
 
 func (o *Operator) keepTimeline(ctx context.Context, name fleet.ClusterName, t fleet.Timeline) {
-	for since := time.Now(); ctx.Err() == nil && o.crew.turns.mustWait(since); {
-		time.Sleep(reconcile.CalmFor / 2)
-	}
+	o.crew.turns.awaitCalm(ctx)
 	var err error
 	for try := 0; try < timelineTries && ctx.Err() == nil; try++ {
 		limited, cancel := context.WithTimeout(ctx, ledgerTimeout)
@@ -108,6 +106,13 @@ func (o *Operator) keepTimeline(ctx context.Context, name fleet.ClusterName, t f
 		}
 	}
 	slog.Info("a recovery's timeline was not kept", "cluster", name, "generation", t.Generation, "error", err)
+}
+
+// awaitCalm holds back work that can wait, for as long as mustWait says.
+func (t *turns) awaitCalm(ctx context.Context) {
+	for since := time.Now(); ctx.Err() == nil && t.mustWait(since); {
+		time.Sleep(reconcile.CalmFor / 2)
+	}
 }
 
 // mustWait reports whether a write that can wait, and has since then, should still leave the ledger to any operator's recoveries.

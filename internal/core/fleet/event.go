@@ -10,7 +10,13 @@ type Event struct {
 	What    string      `json:"what"`
 }
 
-// How many events are kept of each cluster, and of the fleet.
+// StoredEvent is a line of the audit trail in the backup store. An event that was stored twice has the same ID both times.
+type StoredEvent struct {
+	ID string `json:"id"`
+	Event
+}
+
+// How many events a fleet of version 0.1 keeps of each cluster, and of the fleet.
 const ClusterEvents, FleetEvents = 20, 200
 
 // After returns the events that are kept once e has followed them.

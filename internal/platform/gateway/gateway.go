@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
 
@@ -30,6 +31,8 @@ type Config struct {
 	Stranded func()
 	// Answered, if set, is called whenever a member sends a client something.
 	Answered func()
+	// Tell, if set, is given its figures every api.TrafficEvery.
+	Tell func(context.Context, api.Traffic)
 	// Zone is where it runs, if that is known. Members there are preferred.
 	Zone fleet.Zone
 	// Shared, if set, is an address for the clients of every cluster. Each names its own in its TLS hello.
@@ -76,6 +79,9 @@ func (g *gateway) run(ctx context.Context) {
 		g.ports.inherit(g.Handover.take())
 	}
 	go g.keepTime()
+	if g.Tell != nil {
+		go g.tellTraffic(ctx)
+	}
 	var version uint64
 	for pause := time.Duration(0); sleep(ctx, pause); {
 		reply, err := g.Routes(ctx, version)

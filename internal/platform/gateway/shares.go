@@ -41,6 +41,8 @@ type shares struct {
 	total int
 	// aside is how many descriptors the ports and the members' streams take.
 	aside int
+	// admitted and turnedAway count the connections since the start.
+	admitted, turnedAway int64
 }
 
 func newShares(l limits) *shares {
@@ -62,10 +64,12 @@ func (s *shares) take(holder string) (release func(), admitted bool) {
 		s.complaints.Do(func() {
 			slog.Warn("turning away clients that have used up their share of the connections", "clients", holder, "have", s.held[holder], "all", s.total, "room", room)
 		})
+		s.turnedAway++
 		return nil, false
 	}
 	s.held[holder]++
 	s.total++
+	s.admitted++
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()

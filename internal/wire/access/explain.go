@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 
+	"requorum/client"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
@@ -14,6 +15,8 @@ type Explanation struct {
 	Certificates []fleet.Certificate `json:"certificates"`
 	// Paths say how each of those generations came about.
 	Paths map[fleet.Generation]fleet.Path `json:"paths"`
+	// Copies are the databases that its members are receiving.
+	Copies []client.Copy `json:"copies,omitempty"`
 }
 
 // Explain reads the certificates last, so that the generation that it looked at has its own.
@@ -27,5 +30,9 @@ func (c *Client) Explain(ctx context.Context, name fleet.ClusterName) (Explanati
 	for _, certificate := range history.Certificates {
 		paths[certificate.Generation] = certificate.Path()
 	}
-	return Explanation{look, history.Certificates, paths}, err
+	e := Explanation{Assessment: look, Certificates: history.Certificates, Paths: paths}
+	if err == nil && history.FleetVersion >= fleet.Version02 {
+		e.Copies, err = Read(ctx, c, api.ListCopies, name)
+	}
+	return e, err
 }

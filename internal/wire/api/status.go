@@ -3,6 +3,7 @@ package api
 import (
 	"time"
 
+	"requorum/client"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 )
@@ -33,6 +34,8 @@ type Status struct {
 	Incident       *Incident `json:"incident,omitempty"`
 	// Unwell are the zone or racks that are sick or failing.
 	Unwell []UnwellPlace `json:"unwell,omitempty"`
+	// Copies are the databases that are being copied, with the longest time left first.
+	Copies []client.Copy `json:"copies,omitempty"`
 	// Waiting counts the steps that admission holds back, by resource.
 	Waiting map[string]int `json:"waiting,omitempty"`
 
@@ -144,6 +147,9 @@ type Incident struct {
 	// zero if nothing is left, or if there has been no progress to extrapolate.
 	WritableIn time.Duration `json:"writableIn,omitempty"`
 	FullSizeIn time.Duration `json:"fullSizeIn,omitempty"`
+	// BytesLeft is the most that must still be copied for that, and BytesPerSecond is the rate of the copies under way. FullSizeIn counts them.
+	BytesLeft      int64 `json:"bytesLeft,omitempty"`
+	BytesPerSecond int64 `json:"bytesPerSecond,omitempty"`
 }
 
 // BlockedGroup is the clusters that are blocked for one cause, the highest priority first.

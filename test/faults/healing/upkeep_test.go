@@ -139,6 +139,12 @@ func scrapeWithNoQuorum(p patient) {
 		}
 	}
 
+	var own string
+	p.until("the operator has timed its calls", func() bool {
+		_, own = get(viewer, pki.Operator, operator+"/metrics")
+		return strings.Contains(own, `requorum_cluster_p99_seconds{cluster="scraped"`)
+	})
+
 	p.pause()
 	defer p.resume()
 	require.NoError(p, p.d.Harm(p.ctx, others, func() error { signal(syscall.SIGSTOP, others...); return nil }))
@@ -151,7 +157,6 @@ func scrapeWithNoQuorum(p patient) {
 	code, _ := get(pki.TenantOf(p.name, p.record().UID), pki.Member, member)
 	require.Equal(p, http.StatusForbidden, code)
 
-	_, own := get(viewer, pki.Operator, operator+"/metrics")
 	for _, measured := range []string{`machine_bytes\{resource="disk",zone="z0"\}`, `machine_bytes\{resource="memory",zone="z0"\}`} {
 		require.Regexp(p, `\nrequorum_`+measured+` [1-9]`, own)
 	}
@@ -159,7 +164,8 @@ func scrapeWithNoQuorum(p patient) {
 	require.NoError(p, err)
 	require.True(p, json.Valid(dashboard))
 	for _, name := range regexp.MustCompile(`\b(etcd|requorum)_\w+`).FindAllString(string(dashboard), -1) {
-		if name != "requorum_waiting_steps" { // it has a series only for a queue with steps in it
+		// Only a queue with steps in it has a series, and the simulation's gateways know no operator.
+		if name != "requorum_waiting_steps" && !strings.HasPrefix(name, "requorum_gateway_") {
 			require.Contains(p, series+own, "\n"+name, name)
 		}
 	}

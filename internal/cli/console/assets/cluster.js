@@ -1,5 +1,6 @@
 // One cluster: its evidence, the verdict and its history.
 
+import { copyTable } from './fleet.js';
 import { byId, dated, el, show, swatch, table } from './page.js';
 
 // An entry is written index@generation.term, as on the command line.
@@ -10,7 +11,7 @@ export const showNoCluster = (why) => show(byId('cluster'), el('p', { class: 'qu
 const verdict = (line, text) => el('span', line.problem ? { class: 'problem' } : {}, text);
 
 // The words, the options and the verdicts are those of `requorum explain` and `requorum plan`.
-export function showCluster({ summary, words, options, next, volumes, volumeVerdicts, mirrors, mirrorVerdicts, certificates, paths }) {
+export function showCluster({ summary, words, options, next, volumes, volumeVerdicts, mirrors, mirrorVerdicts, certificates, paths, copyRows }) {
   show(byId('cluster'),
     el('div', { class: 'title' }, el('h2', {}, summary.name),
       el('span', {}, swatch(summary.state), `${summary.state}, generation ${summary.generation}, ${summary.voters} of ${summary.members} voters`)),
@@ -18,6 +19,7 @@ export function showCluster({ summary, words, options, next, volumes, volumeVerd
     options && el('div', { id: 'options' }, table(['Option', 'From', 'Keeps', 'Loses'],
       options.map((o) => [o.override ? `${o.name} (an override)` : o.name, o.from, o.keeps, o.loses]))),
     next && el('p', {}, 'Next: ', el('code', { id: 'next' }, next)),
+    copyRows && copyTable(copyRows),
     el('h3', {}, 'Evidence'),
     table(['Volume', 'Role', 'Machine', 'Sealed', 'Last entry', 'Commit', 'Verdict'], (volumes ?? []).map((v, i) => [
       v.volume, v.leads ? 'leader' : v.role, v.machine ?? '-', v.sealed ? 'yes' : 'no', entry(v.last), v.commit || '-',

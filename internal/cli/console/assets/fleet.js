@@ -7,11 +7,12 @@ const link = (name) => el('a', { href: address(name) }, name);
 export function showFleet(status) {
   showBanner(status);
   showCounts(status.counts);
+  showCopies(status);
   showBlocked(status);
 }
 
 // The banner is the top of `requorum status`, word for word.
-function showBanner({ at, banner, timeLeft, paused, counts, incident, away, oldest, disputed, noSpace, mirrors, machines, silentMachines, operator, operators }) {
+function showBanner({ at, banner, timeLeft, leftToCopy, paused, counts, incident, away, oldest, disputed, noSpace, mirrors, machines, silentMachines, operator, operators }) {
   const [headline, ...notices] = banner.trim().split('\n');
   show(byId('headline'), headline);
   show(byId('notices'), notices.join('\n'));
@@ -24,6 +25,7 @@ function showBanner({ at, banner, timeLeft, paused, counts, incident, away, olde
     ['Exposed', mirrors.exposed && firstFew(mirrors.exposed, 5, link)],
     ['Mirrors in force', mirrors.inForce && number(mirrors.inForce)],
     ['Limited by', incident?.limit],
+    ['Left to copy', leftToCopy],
     ['Time left', timeLeft],
     ['Machines that answer', `${number(machines - silentMachines)} of ${number(machines)}`],
     ['Operators working', operators?.join(', ') || el('span', { class: 'problem' }, 'none')],
@@ -41,6 +43,15 @@ function showCounts(n) {
     state('Healthy', 'at full size'), state('Degraded', 'short of voters'), state('Recovering', 'recovering'),
     state('Blocked', 'blocked'), n.disputed > 0 && state('Disputed', 'disputed'), n.full > 0 && state('Full', 'over quota'),
     n.creating > 0 && state('Creating', 'creating'), n.deleting > 0 && state('Deleting', 'deleting'), state('Unknown', 'unknown'));
+}
+
+export const copyTable = (rows) => table(['Copy to', 'On', 'From', 'Copied', 'Rate', 'Time left'], rows);
+
+function showCopies({ copies = [], copyRows = [] }) {
+  byId('copies').hidden = copies.length === 0;
+  show(byId('copies'), el('h2', {}, 'Copies'),
+    copyTable(copyRows.map(([volume, ...rest], i) => [el('a', { href: address(copies[i].cluster) }, volume), ...rest])),
+    copies.length > copyRows.length && el('p', { class: 'quiet' }, `${number(copies.length - copyRows.length)} more have less time left.`));
 }
 
 function showBlocked({ blocked = [], unblockers = [] }) {

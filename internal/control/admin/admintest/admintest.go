@@ -19,11 +19,15 @@ import (
 
 	"requorum/internal/control/admin"
 	"requorum/internal/control/ledger"
+	"requorum/internal/control/meter"
 	"requorum/internal/control/upgrade"
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fence"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/core/strain"
 	"requorum/internal/node/backup"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/access"
@@ -86,6 +90,7 @@ func Start(t testing.TB, changes ...func(*api.Setup)) *Bed {
 	b.Backups, b.Mux = deps.Backups, mux
 	deps.BackUp, deps.Callers = b.world.backUp, new(admin.Callers)
 	deps.Upgrade = &upgrade.Watch{Self: "op0", Ledger: b.Store, Scheduler: b.world, Agents: deps.Agents}
+	deps.Meter = &meter.Meter{Store: b.Store, Agents: deps.Agents, World: unmetered{}}
 	b.Server = admin.Mount(mux, deps)
 	metrics := admin.Metrics(deps)
 	mux.Handle("/metrics", metrics)
@@ -95,6 +100,21 @@ func Start(t testing.TB, changes ...func(*api.Setup)) *Bed {
 	b.Address = listener.Addr().String()
 	require.NoError(t, access.Write(b.Dir, []string{b.Address}, b.Authority, Person))
 	return b
+}
+
+// unmetered is a world with no agent to ask.
+type unmetered struct{}
+
+func (unmetered) Machines() map[fleet.MachineID]plan.Machine { return nil }
+func (unmetered) DatabaseBytes(*fleet.Cluster) int64         { return 0 }
+func (unmetered) MachineOf(fleet.VolumeID) fleet.MachineID   { return "" }
+func (unmetered) Strain(fleet.MachineID) strain.Reading      { return strain.Reading{} }
+func (unmetered) Hurries() bool                              { return false }
+func (unmetered) AwaitCalm(context.Context)                  {}
+func (unmetered) KeepsAccounts() bool                        { return false }
+
+func (unmetered) Sight(time.Time) detect.Sight {
+	return func(fleet.MachineID, fleet.VolumeID) detect.Sighting { return detect.Sighting{} }
 }
 
 func (b *Bed) listen() net.Listener {

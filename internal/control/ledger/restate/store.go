@@ -46,8 +46,10 @@ func (s Surveyor) readStore(ctx context.Context, all map[fleet.ClusterName]Findi
 	var reads errgroup.Group
 	var failures atomic.Int64
 	reads.SetLimit(listingsAtOnce)
+	oneRead := s.counting("clusters' backups", len(unread))
 	for _, found := range unread {
 		reads.Go(func() error {
+			defer oneRead()
 			if failures.Load() >= listingsAtOnce {
 				return nil
 			}

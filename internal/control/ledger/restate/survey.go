@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +38,18 @@ type Surveyor struct {
 	Scheduler orchestrator.Scheduler
 	Agents    *http.Client
 	Backups   *backup.Store
+	// Progress, if set, is told how many of some things have been read.
+	Progress func(what string, done, of int)
+}
+
+// counting returns what tells Progress of one more.
+func (s Surveyor) counting(what string, of int) func() {
+	var done atomic.Int64
+	return func() {
+		if s.Progress != nil {
+			s.Progress(what, int(done.Add(1)), of)
+		}
+	}
 }
 
 // Survey is what was found under some names. Each one's volumes are in the order of their IDs.
@@ -155,8 +168,10 @@ func (s Surveyor) Survey(ctx context.Context, names []fleet.ClusterName, earlier
 	}
 	var reads errgroup.Group
 	reads.SetLimit(machinesAtOnce)
+	oneRead := s.counting("machines", len(out.machines))
 	for _, machine := range out.machines {
 		reads.Go(func() error {
+			defer oneRead()
 			for _, i := range on[machine.ID] {
 				if silent := s.read(ctx, machine.Agent, &findings[i]); silent {
 					break

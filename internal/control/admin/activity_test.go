@@ -1,0 +1,31 @@
+package admin
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/client"
+	"requorum/internal/wire/api"
+)
+
+func TestTheTimeLeftCountsBytes(t *testing.T) {
+	const mib = 1 << 20
+	estimate := func(byClusters time.Duration, fill func(*copyingLeft)) time.Duration {
+		var left copyingLeft
+		fill(&left)
+		incident := api.Incident{FullSizeIn: byClusters}
+		left.correct(&incident, api.Counts{Degraded: 2})
+		return incident.FullSizeIn
+	}
+	slow := []client.Copy{{BytesPerSecond: 3 * mib, SecondsLeft: 60}}
+	require.Equal(t, time.Minute, estimate(2*time.Second, func(l *copyingLeft) { l.add(180*mib, slow) }), "the small ones were quick")
+	require.Equal(t, 2*time.Minute, estimate(0, func(l *copyingLeft) { l.add(180*mib, slow); l.add(180*mib, nil) }), "one waits for its turn")
+	require.Equal(t, time.Minute, estimate(0, func(l *copyingLeft) {
+		l.add(180*mib, slow)
+		l.add(100*mib, []client.Copy{{BytesPerSecond: 100 * mib, SecondsLeft: 1}})
+	}), "a quick copy does not speed a slow one up")
+	require.Zero(t, estimate(2*time.Second, func(l *copyingLeft) { l.add(240*mib, nil) }), "nothing shows its rate yet")
+	require.Equal(t, 9*time.Second, estimate(9*time.Second, func(l *copyingLeft) { l.add(mib, nil) }))
+}

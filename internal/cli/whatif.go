@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/headroom"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
@@ -72,6 +73,7 @@ func whatIfCommand(g *globals) *cobra.Command {
 				fmt.Fprintln(w, ".")
 				showNeed(w, "disk", f.BytesNeeded.Disk, f.Bytes.Disk)
 				showNeed(w, "memory", f.BytesNeeded.Memory, f.Bytes.Memory)
+				showLoad(w, f.Load)
 				if len(f.OperatorsUnplaced) > 0 {
 					fmt.Fprintf(w, "This takes it that %s survive: start the operators with --peer-zones.\n", firstFew(f.OperatorsUnplaced, namesShown))
 				}
@@ -83,6 +85,17 @@ func whatIfCommand(g *globals) *cobra.Command {
 	cmd.Flags().BoolVar(&req.WithVolumes, "with-volumes", false, "their volumes are destroyed too")
 	_ = cmd.MarkFlagRequired("lose")
 	return cmd
+}
+
+func showLoad(w io.Writer, l *api.LoadForecast) {
+	if l == nil {
+		return
+	}
+	fmt.Fprintf(w, "At today's traffic, the machines that are left would use about %d%% of their CPU (now %d%%), and their disks would be busy with syncs and other work for %d%% of the time (now %d%%).\n",
+		l.CPU, l.CPUNow, l.Disk, l.DiskNow)
+	if max(l.CPU, l.Disk) >= headroom.Full {
+		fmt.Fprintln(w, "That leaves little headroom, so clients may wait longer, and clusters may stay on two voters until the traffic falls.")
+	}
 }
 
 func warnOfConcentration(w io.Writer, c *fleet.Concentration) {

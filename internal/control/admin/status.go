@@ -121,7 +121,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 	slices.Sort(s.NoSpace)
 	slices.Sort(s.Unarchived)
 	var blocked []fleet.Cluster
-	var held holds
+	held := holds{headroom: view.Headroom}
 	free, sizes := livePlacesLeft(view, settings.Drained), sizesOf(view)
 	for _, c := range records {
 		state := states[c.Spec.Name]
@@ -234,7 +234,10 @@ func cause(s api.Status) string {
 }
 
 // holds counts the clusters that need work and are paused or have nowhere to go, and those with an override under way.
-type holds struct{ paused, pausedDown, unplaced, overridden int }
+type holds struct {
+	paused, pausedDown, unplaced, overridden int
+	headroom                                 *api.HeadroomWait
+}
 
 const nothingQueued = "the steps under way; nothing is queued"
 
@@ -263,6 +266,8 @@ func limit(s api.Status, machines []api.MachineView, held holds) string {
 		return "no live machine has room for another volume"
 	case working > 0 && held.unplaced == working:
 		return "no live machine has room, but for those that have a member of the same cluster"
+	case held.headroom != nil && s.Counts.Recovering == 0 && held.headroom.Members >= s.Waiting[longest]:
+		return awaitedHeadroom(*held.headroom)
 	case longest != "":
 		return fmt.Sprintf("the queue for %s (%d waiting)", longest, s.Waiting[longest])
 	case held.overridden > 0 && held.overridden >= s.Counts.Recovering:
@@ -279,4 +284,8 @@ func limit(s api.Status, machines []api.MachineView, held holds) string {
 		return "copies that differ: the disputed clusters wait for a person to choose one"
 	}
 	return "late reports: the state of some clusters is unknown"
+}
+
+func awaitedHeadroom(w api.HeadroomWait) string {
+	return fmt.Sprintf("headroom: new members start in turn on the busy machines, so that clients keep their latency (%d waiting, %d busy)", w.Members, len(w.Machines))
 }

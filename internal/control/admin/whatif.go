@@ -32,6 +32,7 @@ func (s *Server) whatIf(ctx context.Context, req api.WhatIfRequest) (api.Forecas
 	}
 	f, err := foresee(req, records, view, s.Setup.Operators, s.Store.Layout(), volumes, drained, s.Inspector.Floors)
 	f.BytesNeeded, f.Bytes = foreseeBytes(req, records, view, volumes, drained)
+	f.Load = foreseeLoad(req, view.Machines, drained)
 	return f, err
 }
 

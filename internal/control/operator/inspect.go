@@ -31,6 +31,7 @@ func (o *Operator) overview(summarize func(fleet.Cluster) message.Summary) api.O
 	if view.SchedulerSilent {
 		view.Away = append(view.Away, api.Absence{Kind: "scheduler", Cause: "it gives " + string(o.id) + " no listing"})
 	}
+	view.Headroom = o.currentLine().describe()
 	view.Wardens, view.Verdict = o.wardens.seen(), o.hints.judge.Verdict()
 	view.Sidelined, view.FailedUpgrades = o.peers.sidelined(), o.crew.rollout.Load().Failed()
 	records := slices.Collect(o.store.Each)

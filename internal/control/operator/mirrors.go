@@ -66,7 +66,7 @@ func (o *Operator) surroundings(seen *plan.Observation) {
 	settings := o.store.CachedSettings()
 	picture := o.hints.pictureWith(settings.Drained)
 	seen.Operator, seen.Machines, seen.Zones, seen.Nonce = o.id, picture.machines, picture.zones, nonce()
-	seen.Remainder, seen.Booked = picture.remainder, o.inventory.rooms.bookings()
+	seen.Remainder, seen.Booked, seen.Line = picture.remainder, o.inventory.rooms.bookings(), o.currentLine().Line
 	seen.Policy = plan.Policy{Lease: max(o.Lease, settings.LongestLease), Clocks: o.Clocks, Mirror: settings.Mirror, Cold: o.Cold, Clusters: o.store.Count()}
 	seen.Policy.Retention, seen.Policy.Rebalance = o.Backups.request(seen.Cluster).Retain, settings.Policy().Rebalance
 	seen.Policy.Version, seen.Policy.Wills = o.store.FleetVersion(), o.Wills

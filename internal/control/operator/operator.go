@@ -115,6 +115,7 @@ type Operator struct {
 	releases  upgrade.Watch
 	visits    visits
 	adopter   atomic.Pointer[adopter.Adopter]
+	line      atomic.Pointer[repairLine]
 
 	backupTurns backupTurns
 	bridges     bridges
@@ -163,6 +164,7 @@ func Run(ctx context.Context, cfg Config) error {
 	o.store.OnChange(o.heralds.noteChange)
 	o.store.OnChange(o.crew.nudge)
 	go o.keepBooking(ctx)
+	go o.keepLine(ctx)
 
 	mux := http.NewServeMux()
 	cfg.Lines.NameOf, cfg.Lines.StuckAfter = o.inventory.machineAt, 4*api.ReportEvery

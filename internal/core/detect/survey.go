@@ -25,7 +25,7 @@ type Sight func(fleet.MachineID, fleet.VolumeID) Sighting
 // Gist is the part of a hint whose change is news. It keeps whether the member is slow.
 func Gist(h message.VolumeHint) message.VolumeHint {
 	g := h.Gist()
-	g.Latency = min(h.Latency, Slow).Truncate(Slow)
+	g.Latency, g.Clients = min(h.Latency, Slow).Truncate(Slow), 0
 	return g
 }
 

@@ -11,6 +11,8 @@ package intake
 import (
 	"slices"
 	"time"
+
+	"requorum/internal/core/headroom"
 )
 
 const (
@@ -103,6 +105,7 @@ type Call struct {
 type Queue struct {
 	width width
 	spell spell
+	gauge headroom.Gauge
 	// turns has the clients that may have a call to begin, the next one first.
 	turns []*Client
 	// arrivals has the calls that wait, and readers those that are being read, each in their order and among some that have moved on.
@@ -132,6 +135,9 @@ func (q *Queue) Load() Load {
 	return Load{q.waiting, q.underWay, q.width.calls(), q.bytes + q.reserved, q.spell.overloaded && q.waiting > 0}
 }
 
+// Level returns how the callers have lately fared.
+func (q *Queue) Level(now time.Duration) headroom.Level { return q.gauge.Level(now) }
+
 // Refuses returns why a call had better not join the queue, or zero.
 func (q *Queue) Refuses(c *Call, now time.Duration) Verdict {
 	if q.waiting == 0 {
@@ -142,6 +148,7 @@ func (q *Queue) Refuses(c *Call, now time.Duration) Verdict {
 	switch {
 	case q.spell.tooLong(ahead, c, q.width.typical):
 		q.spell.troubled = now
+		q.gauge.Missed(0, now)
 		return Late
 	case q.overfull(q.waiting+1) && q.hasItsShare(c.Client):
 		return Full
@@ -185,12 +192,15 @@ func (q *Queue) End(c *Call, outcome Outcome, now time.Duration) {
 	switch {
 	case c.stage == waiting && outcome == Abandoned:
 		q.spell.miss(c, now)
+		q.gauge.Missed(now-c.arrived, now)
 	case c.stage == working && outcome == Abandoned:
 		q.spell.miss(c, now)
+		q.gauge.Missed(now-c.arrived, now)
 		q.width.abandoned(q.underWay + len(q.orphans))
 		q.orphans = append(q.orphans[max(0, len(q.orphans)-mostWidth):], c.since)
 	case c.stage == working && outcome == Answered:
 		q.answered = now
+		q.gauge.Answered(now-c.arrived, c.Timeout, now)
 		q.orphans = slices.DeleteFunc(q.orphans, func(read time.Duration) bool { return read <= c.since })
 		if q.waiting > 0 {
 			q.spell.answer(now)
@@ -246,6 +256,7 @@ func (q *Queue) takeTurn(now time.Duration) {
 	c := client.calls[0]
 	if q.spell.tooLate(c, q.width.typical, now) {
 		q.spell.troubled = now
+		q.gauge.Missed(now-c.arrived, now)
 		q.refuse(c, Late)
 		return
 	}

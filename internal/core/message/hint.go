@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/headroom"
 )
 
 // VolumeHint is the news of one volume. A change in Floor, Bytes, Latency or Archived alone is sent about
@@ -61,10 +62,11 @@ type VolumeHint struct {
 	Latency time.Duration `json:"latency,omitempty"`
 	Lagging bool          `json:"lagging,omitempty"`
 	Tuning  fleet.Tuning  `json:"tuning,omitzero"`
-	// Limits, CertificateEnds and LeaseBound are as in MemberState.
-	Limits          fleet.Limits  `json:"limits,omitzero"`
-	CertificateEnds Stamp         `json:"certificateEnds,omitzero"`
-	LeaseBound      time.Duration `json:"leaseBound,omitzero"`
+	// Clients, Limits, CertificateEnds and LeaseBound are as in MemberState.
+	Clients         headroom.Level `json:"clients,omitzero"`
+	Limits          fleet.Limits   `json:"limits,omitzero"`
+	CertificateEnds Stamp          `json:"certificateEnds,omitzero"`
+	LeaseBound      time.Duration  `json:"leaseBound,omitzero"`
 }
 
 // Identity is whose data the volume holds.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/headroom"
 )
 
 // MemberState is a running member's view.
@@ -51,6 +52,8 @@ type MemberState struct {
 	Calls int `json:"calls,omitempty"`
 	// Limits are those that it holds its clients to.
 	Limits fleet.Limits `json:"limits,omitzero"`
+	// Clients is how they have lately fared.
+	Clients headroom.Level `json:"clients,omitzero"`
 	// Frozen is set from a freeze until it is carried into another generation.
 	Frozen bool `json:"frozen,omitempty"`
 	// Mirrors is known before etcd runs.

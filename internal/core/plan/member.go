@@ -32,7 +32,10 @@ func (p *planner) advance(m fleet.Member, class admission.Class) {
 	if s.atHand() && p.holdsEarlier(m) {
 		p.rewrite(m, class)
 	}
-	p.run(m, class)
+	waiting := p.waitForHeadroom(m)
+	if !waiting {
+		p.run(m, class)
+	}
 }
 
 // awaitsRestore reports whether a joiner is left blank until the backup has proved to be of use, so that

@@ -36,6 +36,8 @@ const (
 	stalled                  // it has a boot, a top-up or a catch-up to do, and gets no further
 	slow                     // it takes far longer than the others over a sync or an entry
 	refused                  // a certificate is refused, and nothing shows that it runs
+	inLine                   // it is to start on a machine that its tenants fill
+	firstInLine              // and no other member is ahead of it
 	well                     // none of those
 )
 

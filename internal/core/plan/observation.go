@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/headroom"
 	"requorum/internal/core/message"
 	"requorum/internal/core/room"
 	"requorum/internal/core/scheduling"
@@ -38,6 +39,8 @@ type Observation struct {
 	Zones Zones
 	// Booked is the latest count of every cluster's bookings, and is shared too. If nil, no seat waits to be counted.
 	Booked Bookings
+	// Line says whose turn it is on the machines that their tenants fill, and is shared too. If nil, every machine has room.
+	Line headroom.Line
 	// Remainder is RemainderOf the Machines.
 	Remainder *Remainder
 	// Backup is the newest one, if the cluster was blocked and the store has any.

@@ -172,7 +172,7 @@ func (o *operator) Surround(seen *plan.Observation) {
 	seen.Policy = plan.Policy{Lease: mix.lease, Clocks: mix.clocks, Cold: mix.cold, Mirror: mix.mirror, Rebalance: o.w.upkeep.rebalance}
 	seen.Policy.Version = fleet.NewestVersion
 	seen.Policy.Wills = o.w.wills.made
-	seen.Remainder = plan.RemainderOf(o.machines)
+	seen.Remainder, seen.Line = plan.RemainderOf(o.machines), o.line(&seen.Cluster)
 	seen.Nonce = strconv.FormatUint(o.w.rand.Uint64(), 36)
 }
 

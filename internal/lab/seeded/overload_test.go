@@ -31,6 +31,17 @@ func (w *ward) servesAgain() {
 	}, w.done)
 }
 
+func TestOverloadAmidTheOtherFaults(t *testing.T) {
+	sum := runSeeds(withOverload, *first, *seeds/20)
+	sum.check(t, withOverload)
+	for _, f := range overloads {
+		require.Positive(t, sum.counts["fault "+f.name], f.name)
+	}
+	require.Positive(t, sum.counts["waited for headroom"])
+	require.Greater(t, sum.counts["recovery without loss"], sum.runs/4)
+	require.Greater(t, sum.counts["ended whole"], sum.runs*9/10)
+}
+
 func TestOverloadAloneClosesNothingAndRestartsNobody(t *testing.T) {
 	const length, longest = 40 * time.Second, 6 * time.Second
 	for name, victims := range map[string]func(*ward) []*process{

@@ -66,6 +66,7 @@ type world struct {
 	upkeep       upkeep
 	person       person
 	tenantLeases tenantLeases
+	tenants      tenants
 	fences
 
 	// storeTakes is how long the store takes over a record, if it is slow.

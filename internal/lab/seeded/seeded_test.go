@@ -59,6 +59,9 @@ const anyDisaster = "disaster"
 // anyChronic is the same for the faults that never end.
 const anyChronic = "chronic"
 
+// withOverload is the usual mix of faults, on a fleet that is overloaded too.
+const withOverload = "overload"
+
 func runWith(blow string, seed uint64, trace io.Writer) Result {
 	return play(seed, trace, scriptOf(blow))
 }
@@ -86,6 +89,8 @@ func scriptOf(blow string) func(*world) {
 			return
 		} else if blow == overrideErased.name {
 			w.courtErasure()
+		} else if blow == withOverload {
+			w.courtOverload()
 		} else if blow == anyDisaster {
 			w.courtDisaster(disasters)
 		} else if disaster := named(disasters, blow); disaster != nil {
@@ -170,7 +175,7 @@ func TestAimedBlows(t *testing.T) {
 }
 
 func TestSeeds(t *testing.T) {
-	require.True(t, *blow == "" || willBlowsOf(*blow) != nil || *blow == anyDisaster || *blow == anyChronic || *blow == wardensAlone || *blow == takeoversAlone || named(slices.Concat(blows, aimed, disasters, []fault{overrideErased}), *blow) != nil, "there is no blow %q", *blow)
+	require.True(t, *blow == "" || willBlowsOf(*blow) != nil || *blow == anyDisaster || *blow == anyChronic || *blow == withOverload || *blow == wardensAlone || *blow == takeoversAlone || named(slices.Concat(blows, aimed, disasters, []fault{overrideErased}), *blow) != nil, "there is no blow %q", *blow)
 	if *seed != 0 {
 		require.Nil(t, runWith(*blow, *seed, os.Stdout).Breach)
 		return
@@ -180,7 +185,7 @@ func TestSeeds(t *testing.T) {
 
 	// Runs in which little happened would prove little.
 	if *blow != "" {
-		require.True(t, *blow == anyDisaster || willBlowsOf(*blow) != nil || *blow == anyChronic || *blow == wardensAlone || *blow == takeoversAlone || sum.counts["fault "+*blow] > 0)
+		require.True(t, *blow == anyDisaster || willBlowsOf(*blow) != nil || *blow == anyChronic || *blow == withOverload || *blow == wardensAlone || *blow == takeoversAlone || sum.counts["fault "+*blow] > 0)
 		return
 	}
 	for _, f := range slices.Concat(faults, blows) {

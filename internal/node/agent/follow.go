@@ -93,7 +93,9 @@ func (a *agent) hear(s *slot, p *process, state message.MemberState) {
 		a.expectWord(p)
 	}
 	s.service.see(p.Identity().Member, old, state, p.heard.Add(-state.Age(api.Now())))
-	if after := a.hint(s); before.Gist() != after.Gist() && !p.canWait(before, after) {
+	after := a.hint(s)
+	before.Clients = after.Clients // which can wait for the next regular report
+	if before.Gist() != after.Gist() && !p.canWait(before, after) {
 		a.announce()
 	}
 	if old.Leased && !state.Leased && !state.Frozen || old.Leased && !old.Membership.Equal(state.Membership) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"requorum/internal/core/headroom"
 	"requorum/internal/core/intake"
 	"requorum/internal/node/tally"
 )
@@ -50,6 +51,9 @@ func New(largest int64, limiter *Limiter) (*Port, error) {
 
 // Waiting counts the calls that have yet to begin.
 func (p *Port) Waiting() int { return p.queues[writes].load().Waiting + p.queues[reads].load().Waiting }
+
+// Level is how the clients have lately fared.
+func (p *Port) Level() headroom.Level { return max(p.queues[writes].level(), p.queues[reads].level()) }
 
 // Crowded reports whether handshakes wait for their turns.
 func (p *Port) Crowded() bool { return p.handshakes.waiting() > 0 }

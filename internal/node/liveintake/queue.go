@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"requorum/internal/core/headroom"
 	"requorum/internal/core/intake"
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/tally"
@@ -53,6 +54,12 @@ func (q *queue) load() intake.Load {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.rules.Load()
+}
+
+func (q *queue) level() headroom.Level {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.rules.Level(now())
 }
 
 // A ticket is one call's place in a queue.

@@ -104,7 +104,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	}
 	s.Toiling, s.Uncompared = m.pulse.toils(m.node), !m.node.compared.Load()
 	s.Rejoined, s.Calls = m.node.rejoined.Load(), int(m.calls.Load())+m.intake.Waiting()
-	s.Limits = m.node.limiter.Limits()
+	s.Limits, s.Clients = m.node.limiter.Limits(), m.intake.Level()
 	m.latency.Store(int64(own))
 	if s.Floor.Commit.Term.Generation() != id.Generation() {
 		s.Floor = fleet.Floor{}

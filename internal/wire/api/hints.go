@@ -72,6 +72,7 @@ func whole(f *fields, h *VolumeHint) {
 	numberField(f, 151, &h.Limits.BytesPerSecond)
 	numberField(f, 152, &h.Limits.Connections)
 	numberField(f, 153, &h.Limits.Watches)
+	numberField(f, 154, &h.Clients)
 }
 
 // MarshalText packs the hints.

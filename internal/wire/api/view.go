@@ -31,6 +31,14 @@ type Overview struct {
 	Wardens         WardensView `json:"wardens"`
 	// Waiting counts the steps that admission holds back, by resource, over all operators.
 	Waiting map[string]int `json:"waiting,omitempty"`
+	// Headroom is set while any repair waits so that clients keep their latency.
+	Headroom *HeadroomWait `json:"headroom,omitzero"`
+}
+
+// HeadroomWait counts the new members that wait to start, and names the machines that their tenants fill.
+type HeadroomWait struct {
+	Members  int               `json:"members"`
+	Machines []fleet.MachineID `json:"machines"`
 }
 
 // MachineView is what an operator knows of a machine.

@@ -4,6 +4,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
 	"requorum/internal/core/room"
+	"requorum/internal/core/strain"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
@@ -58,4 +59,15 @@ type Forecast struct {
 	// BytesNeeded and Bytes are the same in disk and memory. A volume that can move needs no disk.
 	BytesNeeded room.Need `json:"bytesNeeded"`
 	Bytes       room.Need `json:"bytes"`
+	// Load is nil if no machine that is left has reported its load.
+	Load *LoadForecast `json:"load,omitzero"`
+}
+
+// LoadForecast is how busy the average machine is now, and would be once the repair has ended, in percent. The latter may be over 100.
+// Disk is the time in which a disk has syncs or other work to do.
+type LoadForecast struct {
+	CPUNow  strain.Percent `json:"cpuNow"`
+	CPU     strain.Percent `json:"cpu"`
+	DiskNow strain.Percent `json:"diskNow"`
+	Disk    strain.Percent `json:"disk"`
 }

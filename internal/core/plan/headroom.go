@@ -1,0 +1,76 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"requorum/internal/core/detect"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/headroom"
+)
+
+// On machines that their tenants fill, members that a cluster can do without start in turn (package headroom).
+
+// waitForHeadroom holds back the start of a joiner, or of a voter that has been moved. It never holds back a member
+// that a cluster needs for its quorum, or its second copy.
+func (p *planner) waitForHeadroom(m fleet.Member) (waiting bool) {
+	s := p.Volumes[m.Volume]
+	arrives := s.placed() && !s.Agent.Running && (m.Role == fleet.Joining || m.Machine != s.Where.Machine)
+	if len(p.Line) == 0 || !arrives || p.Cluster.Phase != fleet.Open || p.quorum() == nil || m.Volume == p.secondCopy() {
+		return false
+	}
+	turn := p.Line.TurnOf(m.Volume, machinesFor(&p.Cluster, m, s.Where.Machine, func(v fleet.Member) bool { return !p.Machines[v.Machine].Silent }))
+	overdue := p.wait(p.watchOf(inLine, m.Volume, turn.Paced, headroom.LongestInLine))
+	rested := p.wait(p.watchOf(firstInLine, m.Volume, turn.Come, turn.Wait()))
+	if !turn.Paced || overdue || rested {
+		return false
+	}
+	p.heldBack = fmt.Sprintf("%s waits for headroom, since clients keep its machines busy", m.Volume)
+	return true
+}
+
+// machinesFor lists the machines that a new member adds work to.
+func machinesFor(c *fleet.Cluster, m fleet.Member, at fleet.MachineID, lives func(fleet.Member) bool) []fleet.MachineID {
+	machines := []fleet.MachineID{at}
+	for _, other := range c.Members {
+		if other.Role == fleet.Voter && other.Volume != m.Volume && lives(other) {
+			machines = append(machines, other.Machine)
+		}
+	}
+	return machines
+}
+
+// Newcomers lists a cluster's members that are on their way to vote, by the reports. find gives a volume's machine.
+func Newcomers(c *fleet.Cluster, find func(fleet.VolumeID) fleet.MachineID, sight detect.Sight) (all []headroom.Newcomer) {
+	survey := detect.SurveyOf(*c, sight)
+	if c.Phase != fleet.Open || c.Deleting || survey.Down() {
+		return nil
+	}
+	var commit fleet.Index
+	for _, m := range c.Members {
+		commit = max(commit, sight(m.Machine, m.Volume).Floor.Commit.Index)
+	}
+	alone := !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Role == fleet.Learner }) && survey.Voters == 1
+	var warm []headroom.Newcomer
+	for _, m := range c.Members {
+		at := find(m.Volume)
+		seen := sight(at, m.Volume)
+		// A learner that has caught up may stay one for long, and a voter that restarts in place adds nothing.
+		settled := m.Role == fleet.Learner && seen.Floor.Commit.Index+catchUpSlack >= commit || m.Role == fleet.Voter && (seen.Serving || m.Machine == at)
+		if settled || m.Evict != nil || !seen.Known || seen.Volume == "" || seen.Fault != "" {
+			continue
+		}
+		all = append(all, headroom.Newcomer{
+			Volume: m.Volume, Begun: seen.Running || alone, Voters: survey.Serving, Priority: c.Spec.Priority,
+			Machines: machinesFor(c, m, at, func(v fleet.Member) bool { return sight(v.Machine, "").State != detect.Silent }),
+		})
+		if m.Role != fleet.Joining || m.Former != 0 {
+			warm = append(warm, all[len(all)-1])
+		}
+	}
+	// An empty joiner waits for one that has the data (nextLearner), so it must not be ahead of that one in the line.
+	if len(warm) > 0 {
+		return warm
+	}
+	return all
+}

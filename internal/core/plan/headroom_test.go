@@ -1,0 +1,47 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/headroom"
+)
+
+// regrowing is a cluster of three that has so many voters, and joiners that are ready to start on machines whose clients are at a level.
+func regrowing(voters int, level headroom.Level) *scene {
+	s := healthy(voters)
+	s.Cluster.Spec.Members, s.Line = 3, headroom.Line{}
+	for n := voters + 1; n <= 3; n++ {
+		s.add(fleet.Joining).Starts = 0
+		s.see(n, func(v *Seen) { v.Member, v.Agent.Running, v.Agent.Starts = nil, false, 0 })
+		s.Line.Note(machineID(n), "neighbour", level)
+	}
+	return s
+}
+
+func (s *scene) giveTurn(n int) {
+	s.Line.Admit([]headroom.Newcomer{{Volume: vol(n), Machines: []fleet.MachineID{machineID(n)}}})
+}
+
+func TestASecondVoterNeverWaitsForHeadroom(t *testing.T) {
+	steps := regrowing(1, headroom.Failing).next()
+	require.Contains(t, steps, "run c.2 on m2")
+	require.NotContains(t, steps, "run c.3 on m3")
+	require.Subset(t, regrowing(1, headroom.Easy).next(), []string{"run c.2 on m2", "run c.3 on m3"})
+}
+
+func TestAThirdVoterWaitsForItsTurnAndForItsNeighboursCalls(t *testing.T) {
+	started := []string{"run c.3 on m3"}
+	for level, wait := range map[headroom.Level]time.Duration{headroom.Busy: 2 * time.Second, headroom.Failing: 28 * time.Second} {
+		s := regrowing(2, level)
+		require.Empty(t, s.after(10*time.Minute))
+		require.Contains(t, s.last.Conclusion, "waits for headroom")
+		s.giveTurn(3)
+		require.Empty(t, s.after(wait-time.Millisecond))
+		require.Equal(t, started, s.after(time.Millisecond))
+	}
+	require.Equal(t, started, regrowing(2, headroom.Late).after(headroom.LongestInLine), "its turn never comes")
+}

@@ -135,6 +135,8 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Busy is not dead](decisions/busy-is-not-dead.md). How an agent tells them apart, and why repeated recoveries back off.
 - [A crowd in the storm](decisions/a-crowd-in-the-storm.md). What thousands of connected clients cost a recovery, and what is not known of why.
 - [Admitting work at a member's own pace](decisions/admitting-work.md). Queues for calls and handshakes, and when a call is refused.
+- [Repairing within the headroom](decisions/repairing-within-the-headroom.md). Why third voters take turns on busy machines, and what says that clients suffer.
+- [Limits for a tenant](decisions/limits-for-a-tenant.md). How three members share one allowance without talking.
 - [Defragmenting without a person](decisions/defragmenting.md). Giving space back.
 
 ## The operators and their ledger

@@ -20,10 +20,21 @@ type Verdict struct {
 	// Problems has each witness that does not count, and Mirrors each mirror that should and does not.
 	Problems map[fleet.VolumeID]*fleet.Refusal
 	Mirrors  map[fleet.MirrorID]*fleet.Refusal
+	// LogsOnly are the witnesses whose logs count in spite of their problem, which is a damaged row.
+	LogsOnly []fleet.VolumeID
 }
 
 // Judge decides a case under rules 2, 3, 4, 6, 7 and 12 to 14.
 func Judge(c fleet.Case) Verdict {
+	v := judge(c, nil)
+	if v.Origin != nil {
+		return v
+	}
+	return orWithDamagedRows(c, v)
+}
+
+// judge takes none of the baseless volumes for a base.
+func judge(c fleet.Case, baseless []fleet.VolumeID) Verdict {
 	v := Verdict{Problems: map[fleet.VolumeID]*fleet.Refusal{}, Mirrors: map[fleet.MirrorID]*fleet.Refusal{}}
 	var have material
 	for _, w := range c.Witnesses {
@@ -46,6 +57,7 @@ func Judge(c fleet.Case) Verdict {
 	have.addUncounted(c)
 	copies := slices.Clone(have.logs)
 	have.addOlder(c)
+	have.bases = slices.DeleteFunc(have.bases, func(base Copy) bool { return slices.Contains(baseless, base.Volume) })
 	if c.Base != "" {
 		have.bases = slices.DeleteFunc(have.bases, func(base Copy) bool { return base.Volume != c.Base })
 	}
@@ -65,7 +77,7 @@ func Judge(c fleet.Case) Verdict {
 		return v
 	}
 	if lying := unbacked(c, copies); c.Earlier == nil && len(lying) > 0 {
-		return Judge(condemn(c, lying))
+		return judge(condemn(c, lying), baseless)
 	}
 	// A source that was abandoned may have failed for staying alive, so only the first keeps running.
 	history := *weight.Source

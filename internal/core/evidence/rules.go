@@ -9,7 +9,7 @@ import (
 // Rules numbers the rules that this package judges by, and each certificate names it. Raise it
 // whenever a case can get another verdict. A certificate is audited by its own rules, so either the
 // new ones still reach every earlier verdict, or AsJudged must undo the difference.
-const Rules = 10
+const Rules = 11
 
 // AsJudged returns a certificate's case without what its own rules passed over. Until version 7, a mirror of the
 // closed generation that was not in force gave nothing, unless it had the freshest log. Until version 9, a short tail

@@ -40,10 +40,32 @@ func (c Cluster) oldForm() Cluster {
 	c.Spec.Limits = Limits{} // none are accepted until the version is raised
 	c.Will = nil             // none is made until the version is raised
 	c.Partial = nil          // no such deletion is accepted until the version is raised
+	if c.Provisional != nil {
+		c.Provisional = &Provisional{Before: c.Provisional.Before, Sources: slices.Clone(c.Provisional.Sources)}
+		for i, t := range c.Provisional.Sources {
+			c.Provisional.Sources[i] = t.OldForm()
+		}
+	}
 	if c.LastWritesOwed {
 		c.LastWritesOwed, c.Baseless = false, owedIn01
 	}
 	return c
+}
+
+func witnessesInOldForm(witnesses []Witness) []Witness {
+	witnesses = slices.Clone(witnesses)
+	for i, w := range witnesses {
+		if w.Testimony != nil {
+			witnesses[i].Testimony = new(w.Testimony.OldForm())
+		}
+	}
+	return witnesses
+}
+
+// OldForm leaves out what no verdict may rest on until the version is raised.
+func (t Testimony) OldForm() Testimony {
+	t.LogOnly = nil
+	return t
 }
 
 func (c Certificate) oldForm() Certificate {
@@ -54,9 +76,14 @@ func (c Certificate) oldForm() Certificate {
 			c.Case.Mirrors[i].Testimony.Unused = false
 		}
 	}
+	c.Case.Witnesses, c.Case.Older, c.Case.Kept = witnessesInOldForm(c.Case.Witnesses), witnessesInOldForm(c.Case.Older), witnessesInOldForm(c.Case.Kept)
 	c.StartUnknown = false
+	c.Rules = min(c.Rules, rulesOf01)
 	return c
 }
+
+// rulesOf01 is evidence.Rules in release 0.1. Later rules give the same verdicts on the cases that a fleet of that version can have.
+const rulesOf01 = 10
 
 // Convert moves what an earlier release stored into today's fields. It is for a record that has just been decoded.
 func (c *Cluster) Convert() {

@@ -48,9 +48,12 @@ type Testimony struct {
 	Running bool `json:"running,omitempty"`
 	// Fault is why the data is not intact: Empty, Damaged, Foreign or Unchecked. It is OutOfReach if the volume is not mounted.
 	Fault *Refusal `json:"fault,omitempty"`
-	// Undone is set if the data is intact, and lacks something that its member had promised.
+	// Undone is set if the log is intact, and lacks something that its member had promised.
 	Undone string `json:"undone,omitempty"`
 	// Disk is set if Fault is nil. With a Damaged log or an Altered database it is set too, and
 	// describes the part that an override could still use.
 	Disk *Disk `json:"disk,omitempty"`
+	// LogOnly is what Disk would have been, if the only fault is damage that it took a reading of every row to find.
+	// The volume's log is then still evidence, although its database is no base (rule 7).
+	LogOnly *Disk `json:"logOnly,omitzero"`
 }

@@ -132,6 +132,9 @@ func (p *planner) volumeFacts(v fleet.VolumeID) recovery.Volume {
 		Untouched: s.Where.Version == 0 || p.gone(v) || s.atHand() && s.Agent.Identity == fleet.Identity{} && s.Agent.Fault == nil,
 		Placed:    s.placed(), Calls: s.Calls, Failure: s.RewriteFailed,
 	}
+	if t := facts.Testimony; t != nil && t.LogOnly != nil && p.Policy.Version < fleet.Version02 {
+		facts.Testimony = new(t.OldForm())
+	}
 	if m := p.next.Member(v); m != nil { // this pass may have found it to have failed, or forgiven it
 		facts.Failed = new(m.Failed)
 	}

@@ -81,6 +81,9 @@ func (m *machine) read(d *disk) fleet.Testimony {
 		if t.Fault == nil {
 			t.Undone = m.undone(d, t.Identity)
 		}
+		if t.Fault == nil && d.damage == damagedRow && (m.slot(d).doubted || d.accused) {
+			t.Disk, t.LogOnly, t.Fault = nil, t.Disk, fleet.Refuse(fleet.Damaged, "a row does not match its checksum")
+		}
 	case fault != nil && fault.Reason == fleet.Unchecked:
 		t.SealedThrough = 0
 	case fault == nil && t.Identity == fleet.Identity{}:
@@ -301,7 +304,7 @@ func (m *machine) run(d *disk, permit message.Permit, known fleet.Floors, reply 
 		s.awaitBoot(reply)
 		w.after(p.actor, w.pace(w.between(20*ms, 700*ms)), func() {
 			defer p.crashOnPanic()
-			if p.files.damage != intact || d.crashing > 0 || !p.writable() {
+			if p.files.damage != intact && p.files.damage != damagedRow || d.crashing > 0 || !p.writable() {
 				s.doubted = true
 				p.exit("it can't open its data")
 				return

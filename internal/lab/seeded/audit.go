@@ -136,14 +136,17 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 // certified checks a certificate that rests on no override.
 func (w *world) certified(p *pass, cert *fleet.Certificate) {
 	t, was := &w.truth, p.Cluster
+	w.baseChosen(cert)
 	verdict, floors := evidence.Judge(cert.Case), p.knownFloors()
 	sound := w.mirrorsCounted(p, cert.Case, verdict)
 	for _, witness := range cert.Case.Witnesses {
-		if verdict.Problems[witness.Volume] != nil {
+		if slices.Contains(verdict.LogsOnly, witness.Volume) {
+			w.count("log counted in spite of a damaged row")
+		} else if verdict.Problems[witness.Volume] != nil {
 			continue
 		}
 		held := p.witnessed[witness.Volume]
-		if id := held.settled().Identity; held.running || held.manifest.SealedThrough < was.Generation || held.damage != intact && held.damage != damagedPage || id.UID != uid || id.Volume != witness.Volume {
+		if id := held.settled().Identity; held.running || held.manifest.SealedThrough < was.Generation || !held.damage.deep() && held.damage != intact || id.UID != uid || id.Volume != witness.Volume {
 			w.breach("only sealed, intact volumes count", "%s does, with %+v", witness.Volume, held.manifest)
 		}
 		if t.override == nil {
@@ -389,6 +392,7 @@ func (w *world) deleted(d *disk) {
 // stillBlocked checks that a cluster which stays blocked, with everything in reach, has to.
 func (w *world) stillBlocked(block fleet.Block) {
 	c := w.ledger.record
+	w.blockedByARow(block)
 	if w.truth.override != nil {
 		return // the old generation was given up for good
 	}

@@ -37,6 +37,8 @@ const (
 	damagedManifest
 	// damagedPage is deeper than an agent reads, unless in doubt. etcd crashes on it at each boot.
 	damagedPage
+	// damagedRow is as deep, and no boot meets it. Its member ends when it reads that row, as a copy or a scrub does.
+	damagedRow
 )
 
 // contents is everything on a volume. Assigning it copies the volume.
@@ -44,8 +46,10 @@ type contents struct {
 	manifest volume.Manifest
 	data
 	damage damage
-	copy   *fleet.RecordCopy
-	tail   tail
+	// accused is set once its member has met a damaged row, and has noted that on the volume.
+	accused bool
+	copy    *fleet.RecordCopy
+	tail    tail
 	// owed is a promise that it was found to lack.
 	owed message.Promised
 	// aside is the member that an override's source was.

@@ -53,7 +53,7 @@ func (m *machine) compareOld(d *disk, id fleet.Identity, with *process) *plan.Li
 		return &plan.Likeness{Fault: fault}
 	case !m.mounts(d) || manifest.Identity != id || m.slot(d).process != nil:
 		return &plan.Likeness{Fault: fleet.Refuse(fleet.Mismatch, "it is not at rest")}
-	case d.db == nil || d.damage == damagedDatabase || d.damage == damagedPage:
+	case d.db == nil || d.damage == damagedDatabase || d.damage.deep():
 		return &plan.Likeness{Fault: fleet.Refuse(fleet.Damaged, "it has no sound database")}
 	case with == nil || with.node == nil || !with.awake() || with.state.Compare(d.db.Position) < 0:
 		return nil

@@ -211,6 +211,9 @@ func (p *process) save(rd raft.Ready) {
 		e := p.snapshotIn(rd)
 		p.entries, p.state, p.applied, p.committed = []*entry{e}, e, e.Index, slices.Clone(rd.CommittedEntries)
 		p.files.diverged = rd.Snapshot.GetData()[8] == 1
+		if p.files.damage == damagedRow {
+			p.files.damage = intact
+		}
 		p.w.count("snapshot installed")
 		p.sawSnapshot()
 	}
@@ -327,6 +330,10 @@ func (p *process) transmit(messages []*pb.Message) {
 	w := p.w
 	for _, m := range messages {
 		if string(m.Context) == ownCount {
+			continue
+		}
+		if m.GetType() == pb.MsgSnap && p.files.damage == damagedRow { // no snapshot is sent in full unless it is sound
+			w.after(p.actor, 0, func() { p.meetsDamagedRow() })
 			continue
 		}
 		if m.GetType() == pb.MsgAppResp && !m.GetReject() && !p.frozen() {

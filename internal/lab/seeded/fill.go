@@ -34,6 +34,9 @@ func (p *process) fill(req message.FillRequest, reply func(*fleet.Refusal)) {
 	if !p.joins() || source == nil || source.node == nil || source.id.Generation() != p.id.Generation() || !w.answers(p.host, source.actor) {
 		return
 	}
+	if source.meetsDamagedRow() {
+		return
+	}
 	snapshot, _ := storage{source}.Snapshot() // never fails
 	last := source.state
 	if _, added := last.members.Find(p.id.Member); !added {

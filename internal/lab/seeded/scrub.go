@@ -35,6 +35,9 @@ func (p *process) scrubFor(lineup message.Lineup) message.Lineup {
 		w.count("compared before its scrub had ended")
 		return message.Lineup{}
 	}
+	if p.meetsDamagedRow() {
+		return message.Lineup{}
+	}
 	w.truth.scrubbed[scrubbed{p.id.Member, p.id.Generation()}] = true
 	return lineup
 }

@@ -48,6 +48,8 @@ type truth struct {
 	// lastAsked is when the latest call that each generation answered was sent.
 	lastAsked map[fleet.Generation]time.Duration
 	mirrored  map[fleet.MirrorID]mirrored
+	// onlyARow is set if a source was given a damaged row, and nothing else has happened that could block the cluster.
+	onlyARow bool
 	// will is the last whose heir opened.
 	will *fleet.Will
 	// contested is set while a closed generation is put on record as one that may have opened.

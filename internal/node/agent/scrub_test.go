@@ -43,6 +43,7 @@ func TestThoroughTestimonyCoversALargeDatabase(t *testing.T) {
 			return err == nil && (said.Fault == nil || said.Fault.Reason != fleet.Unchecked)
 		})
 		require.Equal(t, spoiled, said.Fault != nil && said.Fault.Reason == fleet.Damaged, said.Fault)
+		require.Equal(t, spoiled, said.LogOnly != nil && said.LogOnly.Log.Last.Index > 300, "its log is still evidence")
 		require.False(t, c.look().Scrubbing)
 	}
 }

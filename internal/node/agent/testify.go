@@ -214,14 +214,6 @@ func (a *agent) read(s *slot, m volume.Manifest, read reader) fleet.Testimony {
 		Volume: s.id, Machine: a.machine, Identity: m.Identity, Starts: m.Starts, SealedThrough: m.SealedThrough,
 		Disk: disk, Fault: finding(err),
 	}
-	if disk != nil {
-		if found := a.scrub(s); found.altered {
-			disk.Altered, t.Fault = true, found.damage
-		} else if found.damage != nil {
-			t.Disk, t.Fault = nil, found.damage
-			return t
-		}
-	}
 	// A log that is damaged from its first byte names nobody.
 	if disk != nil && (err == nil || disk.Member != 0) {
 		if refusal := sameOwner(m.Identity, walfile.IDs{Cluster: disk.EtcdCluster, Member: disk.Member}); refusal != nil {
@@ -232,6 +224,24 @@ func (a *agent) read(s *slot, m volume.Manifest, read reader) fleet.Testimony {
 		if t.Undone, err = undone(s, disk, promise); err != nil {
 			t.Disk, t.Fault = nil, unchecked(err)
 		}
+	}
+	if t.Disk == nil {
+		return t
+	}
+	return withRows(t, a.scrub(s))
+}
+
+// withRows adds to a testimony what a reading of every row has found.
+func withRows(t fleet.Testimony, found scrubbed) fleet.Testimony {
+	if found.damage == nil {
+		return t
+	}
+	unread := *t.Disk
+	if t.Fault == nil && found.damage.Reason == fleet.Damaged {
+		t.LogOnly = &unread
+	}
+	if t.Disk.Altered, t.Fault = true, found.damage; !found.altered {
+		t.Disk = nil
 	}
 	return t
 }

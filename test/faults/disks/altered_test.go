@@ -2,10 +2,12 @@ package disks
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/lab/drill"
 	"requorum/internal/lab/drill/drilltest"
+	"requorum/internal/lab/sim"
 	"requorum/internal/lab/sim/disk"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
@@ -23,7 +26,8 @@ import (
 )
 
 // The drill reads every preloaded value back, so none of the altered ones may survive. Two that are
-// damaged alike would outvote the third, if copies voted.
+// damaged alike would outvote the third, if copies voted. Their logs still prove the history, so the third volume, or else
+// the archive, is brought up to it, and no write is lost.
 func TestAlteredValuesUnderLoad(t *testing.T) {
 	pass(t, drilltest.Scenario(t, `
 fleet: {rebalance: false, lease: 5s, clusters: [{name: leader}, {name: two-of-five, members: 5}, {name: two-of-three}, {name: third-gone, layout: [z0, z0, z1]}]}
@@ -31,17 +35,49 @@ traffic: {writesPerSecond: 200}
 groups:
   - {name: leader, data: 1MB}
   - {name: two-of-five, data: 1MB}
-  - {name: two-of-three, data: 1MB, outcome: overridden}
-  - {name: third-gone, data: 1MB, outcome: blocked}
+  - {name: two-of-three, data: 1MB, generation: new}
+  - {name: third-gone, data: 1MB, generation: new}
 faults:
   - {at: 5s, do: corrupt, damage: wrong-value, group: leader, members: leader}
   - {do: corrupt, damage: wrong-value, group: two-of-five, members: followers, count: 2}
   - {do: wipe, group: third-gone, members: z1}
   - {do: corrupt, damage: wrong-value, group: third-gone, members: z0}
   - {do: corrupt, damage: wrong-value, group: two-of-three, members: majority}
-  - {do: blocked, group: third-gone}
-  - {do: override, group: two-of-three}
 `))
+}
+
+// A database of this size starts with no scan, so the cold source begins its generation with the damaged row. The only
+// other database lags behind it, and no mirror has the old generation's log.
+func TestARecoveryGoesOnFromAnotherBaseIfItsSourceHasADamagedRow(t *testing.T) {
+	sc := drilltest.Scenario(t, `
+fleet: {rebalance: false, mirror: none, clusters: [{name: a, layout: [z0, z0, z1]}]}
+traffic: {writesPerSecond: 50}
+groups: [{name: a, data: 24MB, generation: new}]
+faults: [{at: 5s, do: revive, target: z1}, {do: whole}]
+`)
+	var damaged drill.Member
+	spoil := drill.Step{At: sc.Faults[0].At, Func: func(ctx context.Context, d *drill.Drill) error {
+		leader, others, err := roles(ctx, d, only)
+		if err != nil {
+			return err
+		}
+		all := append(others, leader)
+		slices.SortFunc(all, func(a, b drill.Member) int { return cmp.Compare(a.Machine, b.Machine) })
+		lagging, lost := all[0], all[1]
+		damaged = all[2]
+		wake, err := stop(ctx, d, controls)
+		defer wake()
+		return errors.Join(err, kill(ctx, d, lagging), put(ctx, d.Client(only), "canary"), kill(ctx, d, lost, damaged),
+			disk.Empty(lost.Dir), drill.WrongValue.Apply(damaged.Dir), killMachines(ctx, d, sim.Keep, all...))
+	}}
+	sc.Faults = slices.Concat([]drill.Step{spoil}, sc.Faults, []drill.Step{expectKeys(only, "canary", 1), {Func: func(ctx context.Context, d *drill.Drill) error {
+		all, err := certificates(ctx, d, only)
+		if err == nil && (len(all) < 2 || all[1].Origin.Source != damaged.Volume) {
+			err = fmt.Errorf("the first recovery did not begin from %s: %+v", damaged.Volume, all)
+		}
+		return err
+	}}})
+	pass(t, sc)
 }
 
 // With no backup and no sound volume, one flipped bit must not cost all the rest.

@@ -147,7 +147,7 @@ func expectSources(check func(sources []fleet.VolumeID) bool) drill.Step {
 	}}
 }
 
-// The page is not read until the source boots. It must be tried once, and never again.
+// The page is not read until the source boots. It must be tried once, and never again. Its log still counts, so no override is needed.
 func TestTheFreshestVolumeHasABadPage(t *testing.T) {
 	t.Parallel()
 	for name, third := range map[string]sim.Volumes{"two others are sound": sim.Unreachable, "one other is sound": sim.Lose} {
@@ -158,11 +158,6 @@ func TestTheFreshestVolumeHasABadPage(t *testing.T) {
 			}))
 			if third == sim.Unreachable {
 				sc.Faults = append(sc.Faults, s.lastFollowerReturns())
-			} else {
-				sc.Groups[0].Outcome = drill.Overridden
-				sc.Faults = append(sc.Faults, drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
-					return errors.Join(awaitReason(ctx, d, only, fleet.Damaged, s.leader), awaitReason(ctx, d, only, fleet.Empty, s.followers[1]))
-				}}, drill.Step{Do: drill.Override, ConfirmedStopped: true})
 			}
 			sc.Faults = append(sc.Faults, drill.Step{Do: drill.AwaitWhole}, expectSources(func(sources []fleet.VolumeID) bool {
 				return len(sources) == 2 && sources[0] == s.leader.Volume && sources[1] != s.leader.Volume

@@ -37,6 +37,8 @@ type kind struct {
 	// reason is what must be said of it. It is empty if the volume is still sound.
 	reason fleet.Reason
 	spoil  func(victim) error
+	// logCounts is set if the volume's log is still evidence (rule 7).
+	logCounts bool
 	// mend, if set, ends a fault that has not harmed the data.
 	mend func(victim) error
 }
@@ -64,7 +66,7 @@ var kinds = []kind{
 	damage(drill.NoLog, fleet.Damaged),
 	damage(drill.BadDatabase, fleet.Damaged),
 	damage(drill.NoDatabase, fleet.Damaged),
-	{name: "bad-page", reason: fleet.Damaged, spoil: func(v victim) error { return spoilOldPage(v.dir) }},
+	{name: "bad-page", reason: fleet.Damaged, logCounts: true, spoil: func(v victim) error { return spoilOldPage(v.dir) }},
 	damage(drill.BadManifest, fleet.Damaged),
 	damage(drill.NoManifest, fleet.Damaged),
 }

@@ -163,13 +163,13 @@ func TestTwoSoundVolumesAreEnoughAfterAZoneIsLost(t *testing.T) {
 	}
 }
 
-// A fault that passes costs nothing. Any other needs an override, which rebuilds from the third volume.
+// A fault that passes costs nothing, and nor does one that leaves the log whole. Any other needs an override, which rebuilds from the third volume.
 func TestTwoBadVolumesBlockWithTheTrueReason(t *testing.T) {
 	p := newPlague(t, "[z0, z1, z2]", "z0", "z1", "z2")
 	var ends []drill.Step
 	for _, k := range kinds {
 		name, group := fleet.ClusterName(k.name), drill.Group{Name: k.name, Data: 256 << 10}
-		if k.reason == "" {
+		if k.reason == "" || k.logCounts {
 			continue
 		}
 		p.Faults = append(p.Faults, drill.Step{Group: k.name, Each: func(ctx context.Context, d *drill.Drill, _ fleet.ClusterName) error {

@@ -3,6 +3,7 @@ package keystore
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -53,8 +54,41 @@ func (t *txn) eachRow(from, through fleet.Revision, visit func(e *index.Entry, n
 	}
 }
 
+// A look at the index for a window may pass mostEntries, where each key or range counts as entriesPerRange. That takes less
+// time than reading a thousand rows from memory.
+const mostEntries, entriesPerRange = 4000, 50
+
+// eachWantedRow is eachRow for watches, and may leave out the rows that they don't want. If the watches are on few keys, the
+// index says which rows are theirs, and no other is read.
+func (t *txn) eachWantedRow(from, through fleet.Revision, wanted watch.Wanted, visit func(e *index.Entry, name, value []byte) bool) {
+	var all []index.Entry
+	left := mostEntries
+	for key, end := range wanted.Ranges() {
+		if end == nil {
+			end = append(slices.Clip(key), 0)
+		}
+		found, passed, err := t.view.Changes(key, end, from, through, left)
+		t.must(err)
+		if all, left = append(all, found...), left-passed-entriesPerRange; left < 0 {
+			t.eachRow(from, through, visit)
+			return
+		}
+	}
+	slices.SortFunc(all, func(a, b index.Entry) int { return a.Place.Compare(b.Place) })
+	for _, at := range slices.CompactFunc(all, func(a, b index.Entry) bool { return a.Place == b.Place }) {
+		name := index.Name(at.Place, at.Deleted)
+		_, values := t.rows.UnsafeRange(schema.Key, name, nil, 0)
+		if len(values) != 1 {
+			t.must(fmt.Errorf("%w: it names a row at revision %d that the database lacks", index.ErrDamaged, at.Revision))
+		}
+		if e := index.Parse(name, values[0]); !visit(&e, name, values[0]) {
+			return
+		}
+	}
+}
+
 // history is the watches' watch.History.
-func (s *Store) history(from, through fleet.Revision, wanted func(key []byte) bool) watch.Window {
+func (s *Store) history(from, through fleet.Revision, wanted watch.Wanted) watch.Window {
 	t := s.read(mvcc.ConcurrentReadTxMode)
 	defer t.End()
 	window := watch.Window{Through: through, Compacted: t.compacted}
@@ -66,13 +100,13 @@ func (s *Store) history(from, through fleet.Revision, wanted func(key []byte) bo
 	}
 	var read int
 	var reading fleet.Revision
-	t.eachRow(from, through, func(e *index.Entry, _, value []byte) bool {
+	t.eachWantedRow(from, through, wanted, func(e *index.Entry, _, value []byte) bool {
 		if read >= windowBytes && e.Revision > reading {
 			window.Through = reading
 			return false
 		}
 		reading, read = e.Revision, read+len(value)
-		if len(e.Key) > 0 && wanted(e.Key) { // a row with no key only moves the revision
+		if len(e.Key) > 0 && wanted.Has(e.Key) { // a row with no key only moves the revision
 			kv := new(mvccpb.KeyValue)
 			if err := proto.Unmarshal(value, kv); err != nil {
 				t.must(fmt.Errorf("the row at revision %d is malformed: %w", e.Revision, err))

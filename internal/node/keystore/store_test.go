@@ -350,3 +350,41 @@ func TestAWatchFromFarBackIsSentWholeRevisionsInSmallResponses(t *testing.T) {
 		require.Len(t, await(t, stream.Chan()).Events, 2*puts)
 	}
 }
+
+// Every row that the watches don't want is damaged, so the store would panic if it read one.
+func TestAWatchOfAFewKeysFromFarBackReadsOnlyTheirRows(t *testing.T) {
+	t.Parallel()
+	s := newSide(t, Pace{Rows: 700, Bytes: 1 << 20}).start()
+	var want []int64
+	for i := range 3000 {
+		switch s.put(fmt.Sprint("other", i), "unwanted"); i % 400 {
+		case 0:
+			want = append(want, s.put("key", "v"))
+		case 100:
+			want = append(want, s.put(fmt.Sprint("prefix/", i), "v"))
+		case 200:
+			_, revision := s.DeleteRange([]byte("key"), nil)
+			want = append(want, revision)
+		}
+	}
+	require.NoError(t, s.store().Checkpoint(t.Context()))
+	s.stop()
+	content, err := os.ReadFile(s.path())
+	require.NoError(t, err)
+	spoilt := bytes.ReplaceAll(content, []byte("unwanted"), []byte("UNWANTED"))
+	require.NoError(t, os.WriteFile(s.path(), spoilt, 0o600))
+
+	stream := s.start().NewWatchStream()
+	defer stream.Close()
+	_, err = stream.Watch(t.Context(), 0, []byte("key"), nil, 1)
+	require.NoError(t, err)
+	_, err = stream.Watch(t.Context(), 0, []byte("prefix/"), []byte("prefix0"), 1)
+	require.NoError(t, err)
+	var got []int64
+	for len(got) < len(want) {
+		for _, e := range await(t, stream.Chan()).Events {
+			got = append(got, e.Kv.ModRevision)
+		}
+	}
+	require.ElementsMatch(t, want, got)
+}

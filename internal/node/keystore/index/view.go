@@ -83,6 +83,31 @@ func each(m *merged, key, end []byte, revision fleet.Revision, visit func(*Entry
 	return err
 }
 
+// Changes returns the entries of a range of keys whose revisions lie from one through another, in no order and with no Key.
+// The range is as for Each. It gives up if it would pass more than so many entries, and otherwise says how many it passed.
+func (v *View) Changes(key, end []byte, from, through fleet.Revision, most int) (found []Entry, passed int, _ error) {
+	runs := slices.DeleteFunc(slices.Clone(v.runs), func(r *run) bool { return r.state.through < from || r.after >= through })
+	m := mergedOf(runs, allKeys, v.recents)
+	defer m.close()
+	var current []byte
+	e, err := m.seek(key, endOf(through))
+	for ; e != nil && (len(end) == 0 || bytes.Compare(e.Key, end) < 0); passed++ {
+		current = append(current[:0], e.Key...)
+		switch {
+		case passed == most:
+			return nil, most + 1, nil
+		case e.Revision > through:
+			e, err = m.skipTo(current, endOf(through))
+		case e.Revision < from:
+			e, err = m.skipTo(current, beforeAll)
+		default:
+			found = append(found, Entry{Place: e.Place, Deleted: e.Deleted})
+			e, err = m.next()
+		}
+	}
+	return found, passed, err
+}
+
 // Places visits the places of the rows from one onwards, in the database's order, until visit returns false.
 // Some of those before the last sweep's revision may be of rows that have been deleted.
 func (v *View) Places(from rows.Place, visit func(rows.Place) bool) error {

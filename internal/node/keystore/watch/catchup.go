@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -23,7 +24,14 @@ const (
 
 // History reads the changes of the wanted keys, from one revision through another that has been published. It may stop
 // after any whole revision, and should do so once it has read about a megabyte.
-type History func(from, through fleet.Revision, wanted func(key []byte) bool) Window
+type History func(from, through fleet.Revision, wanted Wanted) Window
+
+// Wanted are the keys that some watches are on.
+type Wanted interface {
+	Has(key []byte) bool
+	// Ranges yields each key or range once, as a watch names it. Ranges may overlap.
+	Ranges() iter.Seq2[[]byte, []byte]
+}
 
 // Window is a part of the history.
 type Window struct {
@@ -115,7 +123,7 @@ func (h *Hub) serve(watches []*watch, unserved *set) (served int) {
 
 	window := Window{Through: head, Compacted: from}
 	if from <= head {
-		window = h.history(from, min(head, max(from, 1)+windowRevisions-1), unserved.has)
+		window = h.history(from, min(head, max(from, 1)+windowRevisions-1), unserved)
 	}
 	due := unserved.events(window.Changes)
 

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -65,8 +66,22 @@ func (s *set) all() (watches []*watch) {
 	return watches
 }
 
-// has reports whether any watch is on a key.
-func (s *set) has(key []byte) bool {
+func (s *set) Ranges() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, end []byte) bool) {
+		for k := range s.groups {
+			var end []byte
+			if k.isRange {
+				end = []byte(k.end)
+			}
+			if !yield([]byte(k.first), end) {
+				return
+			}
+		}
+	}
+}
+
+// Has reports whether any watch is on a key.
+func (s *set) Has(key []byte) bool {
 	return s.groups[keys{first: string(key)}] != nil || s.ranges.Len() > 0 && s.ranges.Intersects(adt.NewStringAffinePoint(string(key)))
 }
 

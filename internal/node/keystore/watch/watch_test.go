@@ -49,7 +49,7 @@ func (s *store) put(key string, value []byte) {
 	s.Publish([]Change{c}, func() {})
 }
 
-func (s *store) history(from, through fleet.Revision, wanted func([]byte) bool) Window {
+func (s *store) history(from, through fleet.Revision, wanted Wanted) Window {
 	if s.during != nil {
 		s.during()
 	}
@@ -57,7 +57,7 @@ func (s *store) history(from, through fleet.Revision, wanted func([]byte) bool) 
 	defer s.mu.Unlock()
 	w, bytes := Window{Through: from - 1}, 0
 	for ; w.Through < through && bytes < 1<<20; w.Through++ {
-		if c := s.changes[w.Through]; wanted(c.Key) {
+		if c := s.changes[w.Through]; wanted.Has(c.Key) {
 			w.Changes, bytes = append(w.Changes, c), bytes+len(c.Value)
 		}
 		s.read++

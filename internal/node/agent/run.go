@@ -66,6 +66,7 @@ func (a *agent) start(s *slot, permit message.Permit) (*process, error) {
 	} else if v.address == (fleet.Address{}) {
 		return nil, fleet.Refuse(fleet.NotPlaced, "the orchestrator has not started %s on %s", s.id, a.machine)
 	}
+	a.dropLongScrub(s)
 	lock, m, err := a.vet(s, permit)
 	a.noteFault(s, permit, err)
 	if err != nil {

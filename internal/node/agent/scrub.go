@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -14,10 +15,10 @@ import (
 )
 
 const (
-	// A database beyond maxBriefScrub may take longer to read than a caller waits, so it is read in the background.
-	maxBriefScrub = 1 << 30
-	// That is waited for as long as it would take at slowestScrub bytes a second, since its disk may hang.
-	slowestScrub = 5 << 20
+	// A database beyond maxBriefScrub is read in the background, since its member's start would otherwise have to wait for that.
+	maxBriefScrub = 64 << 20
+	// That is waited for as long as it would take at slowestScrub bytes a second, and scrubGrace more, since its disk may hang.
+	slowestScrub, scrubGrace = 5 << 20, time.Minute
 )
 
 // scrubbed is the result of reading all of a database, and the file as it was then.
@@ -47,6 +48,18 @@ type longScrub struct {
 	file fs.FileInfo
 	// due is when it is given up on, and zero once it has ended.
 	due time.Time
+	// cancel is set with file.
+	cancel context.CancelFunc
+}
+
+// dropLongScrub ends the reading, since the volume's member is about to start. After a power cut, the clusters on the machines that return first
+// are blocked until the others do. Their starts must not then share the disk with a reading that was meant for an override.
+func (a *agent) dropLongScrub(s *slot) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !s.longScrub.due.IsZero() {
+		s.longScrub.cancel()
+	}
 }
 
 func (l longScrub) awaited() bool { return time.Now().Before(l.due) }
@@ -72,25 +85,30 @@ func (a *agent) scrubFirst(s *slot, stopped bool) (pending bool) {
 		return false
 	}
 	s.users++
-	s.longScrub = longScrub{file, time.Now().Add(time.Duration(file.Size()/slowestScrub) * time.Second)}
+	ctx, cancel := context.WithCancel(a.life)
+	s.longScrub = longScrub{file, time.Now().Add(scrubGrace + time.Duration(file.Size()/slowestScrub)*time.Second), cancel}
 	go func() {
+		defer cancel()
 		addCores(1)
 		defer addCores(-1)
-		found := scrubFile(dataDir, file)
+		found := scrubFile(ctx, dataDir, file)
 		now, err := os.Stat(etcddir.DatabasePath(dataDir))
 		a.locked(func() {
 			if err == nil && found.describes(now) && found.damage != nil { // one that changed meanwhile only seems damaged
 				s.doubted, s.scrubbed = true, found
 			}
 			s.users, s.longScrub.due = s.users-1, time.Time{}
+			if ctx.Err() != nil {
+				s.longScrub.file = nil // it has yet to be read
+			}
 		})
 	}()
 	return true
 }
 
 // scrubFile describes no file if it could not finish, which takes nothing from what an ordinary read found.
-func scrubFile(dataDir string, file fs.FileInfo) scrubbed {
-	damage := finding(etcddir.Scrub(dataDir))
+func scrubFile(ctx context.Context, dataDir string, file fs.FileInfo) scrubbed {
+	damage := finding(sums.ScrubUntil(ctx, etcddir.DatabasePath(dataDir)))
 	if damage != nil && damage.Reason != fleet.Damaged {
 		return scrubbed{}
 	}
@@ -113,7 +131,7 @@ func (a *agent) scrub(s *slot) scrubbed {
 		return scrubbed{damage: unchecked(err)}
 	}
 	if !last.describes(file) || accused && last.damage == nil { // rot does not change a file's time
-		last = scrubFile(dataDir, file)
+		last = scrubFile(a.life, dataDir, file)
 		if last.file == nil {
 			return last
 		}

@@ -1,129 +1,113 @@
 package boltfile
 
 import (
-	"errors"
+	"fmt"
 	"hash/fnv"
-	"math"
+	"iter"
+	"math/bits"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
-// A commit may save the list of free pages. To open a file that has none, bbolt reads every page of its tree.
-const (
-	freeListAt = 32
-	noFreeList = math.MaxUint64
-)
+// A commit may save the list of free pages, but etcd's do not, since each would write the whole list. To open a file that has
+// none, bbolt reads every page of its tree.
+const freeListAt = 32
 
-// ListsFreePages reports whether bbolt can open a file without reading it all.
-func ListsFreePages(path string) bool {
-	f, err := Open(path)
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	page, err := f.freeListPage()
-	return err == nil && page != noFreeList
-}
-
-func (f *File) freeListPage() (uint64, error) {
-	var page [8]byte
-	_, err := f.file.ReadAt(page[:], int64(f.TxID%MetaPages)*f.PageSize+pageHeadBytes+freeListAt)
-	return native.Uint64(page[:]), err
-}
-
-// CheckFreePages refuses a file from Open whose saved list is malformed, or names a page that the walks so far have used.
-// bbolt believes the list, and would write over that page.
-func (f *File) CheckFreePages() error {
-	first, err := f.freeListPage()
-	if err != nil || first == noFreeList {
-		return err
-	}
-	malformed := damaged("the database's list of free pages is malformed")
-	if first < MetaPages || first >= f.Pages {
-		return malformed
-	}
-	head := make([]byte, pageHeadBytes+8)
-	if _, err := f.file.ReadAt(head, int64(first)*f.PageSize); err != nil {
-		return err
-	}
-	count, start, pages := uint64(node(head).count()), int64(pageHeadBytes), uint64(native.Uint32(head[12:]))+1
-	if count == math.MaxUint16 { // which says that the count comes first
-		count, start = native.Uint64(head[pageHeadBytes:]), start+8
-	}
-	if native.Uint64(head) != first || native.Uint16(head[8:]) != freeListPage || first+pages > f.Pages || count > uint64(int64(pages)*f.PageSize-start)/8 {
-		return malformed
-	}
-	list := make([]byte, 8*count)
-	if _, err := f.file.ReadAt(list, int64(first)*f.PageSize+start); err != nil {
-		return err
-	}
-	for last := uint64(MetaPages - 1); len(list) > 0; list = list[8:] {
-		id := native.Uint64(list)
-		if id <= last || id >= f.Pages || id >= first && id < first+pages {
-			return malformed
-		} else if f.isUsed(id) {
-			return damaged("page %d of the database is in use, and is listed as free", id)
-		}
-		last = id
-	}
-	return nil
-}
-
-// ForgetFreePages changes a file's meta pages so that bbolt finds the free pages by itself. No checksum covers a saved list,
-// so a copy that is to be trusted must not bring one.
-func ForgetFreePages(metaPages []byte) {
-	for at := 0; at < len(metaPages); at += len(metaPages) / MetaPages {
-		native.PutUint64(metaPages[at+pageHeadBytes+freeListAt:], noFreeList)
-		sealMeta(metaPages[at:])
-	}
-}
-
-// SaveFreePages commits a list of the pages that no walk has used, to a file from Open that has no list. Every bucket must have been
-// walked to its end, and nothing else may write to the file. bbolt would make the same list, but by reading a page at a time.
+// HideFreePages commits an empty list of free pages to a file that nobody has open, so that bbolt opens it without reading it.
+// bbolt then leaves the pages that were free alone, and its next commit drops the list again.
 //
 // The list goes after the last page, and only then is the older meta page replaced. So a crash leaves the last commit or this one.
-func (f *File) SaveFreePages() error {
-	if page, err := f.freeListPage(); err != nil || page != noFreeList {
-		return err
-	}
-	var free []byte
-	for id := uint64(MetaPages); id < f.Pages; id++ {
-		if !f.isUsed(id) {
-			free = native.AppendUint64(free, id)
-		}
-	}
-	const start = pageHeadBytes + 8 // in the form for long lists, whose count comes first
-	pages := (int64(start+len(free))-1)/f.PageSize + 1
-	list := make([]byte, pages*f.PageSize)
-	native.PutUint64(list, f.Pages)
-	native.PutUint16(list[8:], freeListPage)
-	native.PutUint16(list[10:], math.MaxUint16)
-	native.PutUint32(list[12:], uint32(pages-1))
-	native.PutUint64(list[pageHeadBytes:], uint64(len(free)/8))
-	copy(list[start:], free)
-
-	next := State{f.PageSize, f.Root, f.Pages + uint64(pages), f.TxID + 1}
-	meta := make([]byte, f.PageSize)
-	writeMeta(meta, next, f.Pages)
-
-	out, err := os.OpenFile(f.file.Name(), os.O_WRONLY|unix.O_DSYNC, 0)
+func HideFreePages(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_DSYNC, 0)
 	if err != nil {
 		return err
 	}
-	if _, err = out.WriteAt(list, f.Bytes()); err == nil {
-		_, err = out.WriteAt(meta, int64(next.TxID%MetaPages)*f.PageSize)
+	defer file.Close() // each write has been synced
+	// bbolt holds the same lock for as long as it has the file open.
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return fmt.Errorf("locking %s: %w", path, err)
 	}
-	return errors.Join(err, out.Close())
+	defer unix.Flock(int(file.Fd()), unix.LOCK_UN) //nolint:errcheck // closing does it too, unless a child has just been forked
+	s, err := newest(file)
+	if err != nil || hasEmptyList(file, s) {
+		return err
+	}
+	next := State{s.PageSize, s.Root, s.Pages + 1, s.TxID + 1}
+	list, meta := make([]byte, s.PageSize), make([]byte, s.PageSize)
+	writeEmptyList(list, s.Pages)
+	writeMeta(meta, next, s.Pages)
+	if _, err = file.WriteAt(list, s.Bytes()); err == nil {
+		_, err = file.WriteAt(meta, int64(next.TxID%MetaPages)*s.PageSize)
+	}
+	return err
 }
 
-func (f *File) isUsed(id uint64) bool { return f.used[id/64]&(1<<(id%64)) != 0 }
+func hasEmptyList(file *os.File, f State) bool {
+	var number [8]byte
+	var found, want [pageHeadBytes]byte
+	_, err := file.ReadAt(number[:], int64(f.TxID%MetaPages)*f.PageSize+pageHeadBytes+freeListAt)
+	page := native.Uint64(number[:])
+	if err != nil || page >= f.Pages {
+		return false
+	}
+	writeEmptyList(want[:], page)
+	_, err = file.ReadAt(found[:], int64(page)*f.PageSize)
+	return err == nil && found == want
+}
+
+func writeEmptyList(page []byte, id uint64) {
+	native.PutUint64(page, id)
+	native.PutUint16(page[8:], freeListPage)
+}
+
+// PageSet has a bit for each page of a file.
+type PageSet []uint64
+
+// Unused returns the pages that no walk has used. They are the free ones, once every bucket has been walked to its end.
+func (f *File) Unused() PageSet {
+	unused := make(PageSet, len(f.used))
+	for i, word := range f.used {
+		unused[i] = ^word
+	}
+	unused[0] &^= 1<<MetaPages - 1
+	unused[f.Pages/64] &= 1<<(f.Pages%64) - 1
+	return unused
+}
+
+// Remove passes over a page that the set does not have.
+func (s PageSet) Remove(id uint64) {
+	if id/64 < uint64(len(s)) {
+		s[id/64] &^= 1 << (id % 64)
+	}
+}
+
+// Count is how many pages it has.
+func (s PageSet) Count() (count int64) {
+	for _, word := range s {
+		count += int64(bits.OnesCount64(word))
+	}
+	return count
+}
+
+// All yields them in order. Each may be removed meanwhile.
+func (s PageSet) All() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for i, word := range s {
+			for ; word != 0; word &= word - 1 {
+				if !yield(uint64(64*i + bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // writeMeta fills in the meta page of a commit.
 func writeMeta(page []byte, s State, freeList uint64) {
 	native.PutUint64(page, s.TxID%MetaPages)
 	native.PutUint16(page[8:], metaPage)
-	b := page[pageHeadBytes:]
+	b, sum := page[pageHeadBytes:], fnv.New64a()
 	native.PutUint32(b, magic)
 	native.PutUint32(b[4:], version)
 	native.PutUint32(b[8:], uint32(s.PageSize))
@@ -131,11 +115,6 @@ func writeMeta(page []byte, s State, freeList uint64) {
 	native.PutUint64(b[freeListAt:], freeList)
 	native.PutUint64(b[40:], s.Pages)
 	native.PutUint64(b[48:], s.TxID)
-	sealMeta(page)
-}
-
-func sealMeta(page []byte) {
-	b, sum := page[pageHeadBytes:], fnv.New64a()
 	sum.Write(b[:56])
 	native.PutUint64(b[56:], sum.Sum64())
 }

@@ -98,8 +98,6 @@ func headOf(s State) []byte {
 	for s.TxID = range uint64(MetaPages) {
 		writeMeta(head[int64(s.TxID)*s.PageSize:], s, MetaPages)
 	}
-	list := head[MetaPages*s.PageSize:]
-	native.PutUint64(list, MetaPages)
-	native.PutUint16(list[8:], freeListPage)
+	writeEmptyList(head[MetaPages*s.PageSize:], MetaPages)
 	return head
 }

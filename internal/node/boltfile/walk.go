@@ -186,7 +186,7 @@ func (f *File) load(id uint64, run func() uint64) (node, error) {
 		return nil, err
 	}
 	for page := range slices.Chunk(all, int(f.PageSize)) {
-		if f.isUsed(id) {
+		if f.used[id/64]&(1<<(id%64)) != 0 {
 			return nil, damaged("the database uses page %d twice", id)
 		}
 		f.used[id/64] |= 1 << (id % 64)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -16,6 +17,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
 	"requorum/internal/node/etcddb"
+	"requorum/internal/node/keystore/index"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
 )
@@ -123,7 +125,10 @@ func build(m walfile.Dir, t Target, from contents, place func(from, to string) e
 		return err
 	}
 	var group errgroup.Group
-	group.Go(func() error { return errors.Join(flushDatabase(m), durable.Sync(m.Snap(), string(m))) })
+	group.Go(func() error {
+		keepIndex(from, m)
+		return errors.Join(flushDatabase(m), durable.Sync(m.Snap(), string(m)))
+	})
 	group.Go(func() error {
 		if err := writeLog(m, log); err != nil {
 			return err
@@ -131,6 +136,18 @@ func build(m walfile.Dir, t Target, from contents, place func(from, to string) e
 		return durable.Sync(m.WAL())
 	})
 	return group.Wait()
+}
+
+// keepIndex spares the next start a reading of every row, if the new directory has the very database of the old.
+func keepIndex(from contents, m walfile.Dir) {
+	old, err1 := os.Stat(from.dir.DB())
+	now, err2 := os.Stat(m.DB())
+	if err1 != nil || err2 != nil || !os.SameFile(old, now) {
+		return
+	}
+	if err := index.Link(from.dir.Index(), m.Index()); err != nil {
+		slog.Warn("the index of keys was not kept, so the next start reads the whole database", "err", err)
+	}
 }
 
 // buildDatabase returns the log that goes with the database that it made.

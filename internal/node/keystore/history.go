@@ -74,7 +74,7 @@ func (t *txn) eachWantedRow(from, through fleet.Revision, wanted watch.Wanted, v
 			return
 		}
 	}
-	slices.SortFunc(all, func(a, b index.Entry) int { return a.Place.Compare(b.Place) })
+	slices.SortFunc(all, func(a, b index.Entry) int { return a.Compare(b.Place) })
 	for _, at := range slices.CompactFunc(all, func(a, b index.Entry) bool { return a.Place == b.Place }) {
 		name := index.Name(at.Place, at.Deleted)
 		_, values := t.rows.UnsafeRange(schema.Key, name, nil, 0)

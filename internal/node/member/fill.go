@@ -18,7 +18,6 @@ import (
 	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
@@ -185,7 +184,6 @@ func (m *member) installCopy(ctx context.Context, c *incoming, compare bool) err
 	}
 	m.filling.installing.Store(c.arrival)
 	defer m.filling.installing.Store(nil)
-	defer etcdhooks.MapLazily()()
 	if compare {
 		m.node.trusted.Store(false)
 		m.node.compared.Store(false)

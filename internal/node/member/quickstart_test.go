@@ -1,6 +1,7 @@
 package member
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,7 +16,6 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/slow"
-	"requorum/internal/node/boltfile"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
 )
@@ -63,12 +63,16 @@ func TestAStartReadsNoOldRowAndServesNoneUnchecked(t *testing.T) {
 	p.requireCondemned()
 }
 
-func TestTheSourceOfAColdRecoveryStillChecksEveryRow(t *testing.T) {
+func TestTheSourceOfAColdRecoveryReadsNoOldRowAndServesNoneUnchecked(t *testing.T) {
 	t.Parallel()
 	c, p := withSavedIndex(t)
 	p.kill()
 	p.alter(rightValue, wrongValue)
-	c.recover(p)[0].start().requireCondemned()
+	p = c.recover(p)[0].run()
+	serve(time.Hour, p)
+	require.Empty(t, c.get(p.client(), "last"))
+	require.False(t, p.answersWith("account", wrongValue))
+	p.requireCondemned()
 }
 
 func TestAMemberRebuildsAnIndexThatIsDamaged(t *testing.T) {
@@ -99,39 +103,51 @@ func TestACopyAndADefragmentedDatabaseStartQuicklyToo(t *testing.T) {
 	source.awaitQuickStart()
 }
 
-func TestASnapshotBringsNoListOfFreePages(t *testing.T) {
+// A commit that listed the free pages would write them all, and stock tools would trust a list that leaves some out.
+func TestAQuickStartLeavesAFileInWhichBboltFindsEveryPage(t *testing.T) {
 	t.Parallel()
 	c, p := withSavedIndex(t)
-	stream, err := p.client().SnapshotWithVersion(c.contextFor(soon))
-	require.NoError(t, err)
-	defer stream.Snapshot.Close()
-	file, err := os.Create(filepath.Join(t.TempDir(), "snapshot"))
-	require.NoError(t, err)
-	defer file.Close()
-	require.NoError(t, errOf(file.ReadFrom(stream.Snapshot)))
-	require.NoError(t, sums.Scrub(file.Name()))
-	require.False(t, boltfile.ListsFreePages(file.Name()))
-}
-
-// Release 0.1 saves no list of free pages.
-func TestAStartThatMustFindTheFreePagesLeavesASoundFile(t *testing.T) {
-	t.Parallel()
-	c, p := withSavedIndex(t)
-	p.kill()
-	path := walfile.Locate(p.dataDir()).DB()
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
-	boltfile.ForgetFreePages(content[:boltfile.MetaPages*os.Getpagesize()])
-	require.NoError(t, os.WriteFile(path, content, 0o600))
-
-	serve(time.Hour, p.run())
+	for range 2 {
+		p.bury(p.client())
+		p.kill()
+		serve(time.Hour, p.run())
+	}
 	require.Equal(t, rightValue, c.get(p.client(), "account"))
 	p.bury(p.client())
-	p.awaitQuickStart()
 	p.kill()
+	path := walfile.Locate(p.dataDir()).DB()
 	require.NoError(t, sums.Scrub(path))
 	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true})
 	require.NoError(t, err)
 	defer db.Close()
 	require.NoError(t, db.View(func(tx *bbolt.Tx) error { return <-tx.Check() }))
+}
+
+func TestAMemberWhoseFileGrowsAfterAStartFindsItsFreePages(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	c, p := withSavedIndex(t)
+	client := p.client()
+	deleted, err := client.Delete(c.context(), "large", clientv3.WithPrefix())
+	require.NoError(t, err)
+	require.NoError(t, errOf(client.Compact(c.context(), c.put(client, "last", ""), clientv3.WithCompactPhysical())))
+	p.bury(client)
+	p.kill()
+	serve(time.Hour, p.run())
+	client = p.client()
+	status := func() *pb.StatusResponse {
+		found, err := pb.NewMaintenanceClient(p.dial(c.tenant)).Status(c.context(), &pb.StatusRequest{})
+		require.NoError(t, err)
+		return found
+	}
+	require.Less(t, status().DbSizeInUse, status().DbSize/4, "%d large values have gone", deleted.Deleted)
+
+	eventually(t, func() error { // in the end a commit fits into the file
+		size := status().DbSize
+		c.put(client, "new", strings.Repeat("x", 1<<20))
+		if p.bury(client); status().DbSize >= size+1<<20 {
+			return errors.New("the file still grows")
+		}
+		return nil
+	})
 }

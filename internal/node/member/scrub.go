@@ -71,6 +71,24 @@ func (m *member) scrubFor(lineup message.Lineup) *scrub {
 		}
 		s.cancel()
 	}
+	return m.beginScrub(lineup, db)
+}
+
+// scrubForRoom begins a scrub to find the database's free pages, unless one is under way.
+func (m *member) scrubForRoom() {
+	m.scrubs.mu.Lock()
+	defer m.scrubs.mu.Unlock()
+	switch db, s := m.node.sums.Backend(), m.scrubs.latest; {
+	case s == nil:
+		m.beginScrub(message.Lineup{}, db)
+	case s.db != db || s.hasPassed():
+		s.cancel()
+		m.beginScrub(s.lineup, db)
+	}
+}
+
+// beginScrub needs the lock.
+func (m *member) beginScrub(lineup message.Lineup, db *sums.Backend) *scrub {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &scrub{lineup: lineup, db: db, cancel: cancel, passed: make(chan struct{})}
 	m.scrubs.latest = s

@@ -63,6 +63,9 @@ func (m *member) watchRoom(ctx context.Context) {
 		}
 		aged := m.node.alarmAges.beyond(orphanWait, m.node.Alarms(), last)
 		m.checkGrowth(ctx)
+		if m.node.sums.Backend().NeedsScrubForRoom() {
+			m.scrubForRoom()
+		}
 		room := m.room()
 		if !room.HalfFree() {
 			halfFreeSince = last

@@ -101,9 +101,6 @@ func open(path string, want demand, indexDir string) (file os.FileInfo, finish f
 	}
 	s, err := beginScan(f, want)
 	if err == nil {
-		err = f.CheckFreePages()
-	}
-	if err == nil {
 		file, err = f.Stat()
 	}
 	if err != nil {
@@ -127,6 +124,7 @@ func open(path string, want demand, indexDir string) (file os.FileInfo, finish f
 // adopt writes a digest. With it go the changes that etcd would otherwise make while it boots,
 // before it can be watched.
 func adopt(path string, t *Table) error {
+	hideFreePages(path)
 	db, err := bbolt.Open(path, fileutil.PrivateFileMode, &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType})
 	if err != nil {
 		return err

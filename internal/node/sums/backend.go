@@ -29,10 +29,9 @@ type Backend struct {
 	// applying returns the entry that is being applied.
 	applying func() uint64
 	files    openFiles
+	hidden   hiddenPages
 	// cramped, if set, is as in Guard.
 	cramped func(bytes int64) bool
-	// indexed is set if the database has an index, and so may start without a scan.
-	indexed bool
 	// inUse, if set, returns the backend that its server has by now.
 	inUse func() *Backend
 	// paceSweep, if set, is as in Guard. Without it, a compaction takes no rests.
@@ -64,7 +63,7 @@ func (b *Backend) Size() int64 {
 // fail is called with the damage before anything is answered or committed, and must not return:
 // etcd's interfaces have no room for an error.
 func Wrap(raw backend.Backend, t *Table, fail func(error)) *Backend {
-	b := &Backend{Backend: raw, Table: t, fail: fail, indexed: t.index != nil, applying: func() uint64 { return 0 }}
+	b := &Backend{Backend: raw, Table: t, fail: fail, applying: func() uint64 { return 0 }}
 	b.holdInstalls = func() (func(), bool) { return func() {}, false }
 	tx := raw.BatchTx()
 	b.batch = batchTx{BatchTx: tx, writer: writeTx{checked{b, tx, reader{}}, tx}, published: t.end}
@@ -73,14 +72,19 @@ func Wrap(raw backend.Backend, t *Table, fail func(error)) *Backend {
 	t.mark(t.digest.Applied)
 	tx.LockOutsideApply()
 	defer tx.Unlock()
+	batch, _ := etcdhooks.OpenBatch(raw)
+	b.hidden.open(batch, t.digest.Free)
 	hooks := etcdhooks.CommitHooks(raw)
 	etcds := *hooks
-	*hooks = backend.NewHooks(func(tx backend.UnsafeReadWriter) { b.beforeCommit(etcds, tx) })
+	*hooks = backend.NewHooks(func(tx backend.UnsafeReadWriter) {
+		batch, _ := etcdhooks.OpenBatch(raw)
+		b.beforeCommit(etcds, tx, b.hidden.beforeCommit(batch))
+	})
 	return b
 }
 
-// beforeCommit is called with the writer and the shared reader locked.
-func (b *Backend) beforeCommit(etcds backend.Hooks, tx backend.UnsafeReadWriter) {
+// beforeCommit is called with the writer and the shared reader locked. free is as in the digest.
+func (b *Backend) beforeCommit(etcds backend.Hooks, tx backend.UnsafeReadWriter, free int64) {
 	if b.writePages != nil {
 		etcdhooks.WritePagesWith(b.Backend, b.writePages)
 	}
@@ -88,12 +92,10 @@ func (b *Backend) beforeCommit(etcds backend.Hooks, tx backend.UnsafeReadWriter)
 		etcds.OnPreCommitUnsafe(b.batch.writer)
 	}
 	b.mu.Lock()
+	b.digest.Free = free
 	tx.UnsafePut(ownBucket{}, digestKey, b.digest.encode())
 	clear(b.earlier)
 	b.mu.Unlock()
-	if b.indexed {
-		b.chooseFreeList()
-	}
 	if c := b.packed; c != nil && c.atCommit != nil {
 		b.packed = nil
 		c.atCommit()

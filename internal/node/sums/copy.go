@@ -83,6 +83,7 @@ func Unpack(state boltfile.State, order Order, in io.Reader, out io.Writer, inde
 	if err != nil {
 		return nil, nil, err
 	}
+	t.digest.Free = 0 // the free pages were left behind
 	head, err = f.Finish(s.buckets)
 	return t, head, err
 }

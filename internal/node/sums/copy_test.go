@@ -2,6 +2,7 @@ package sums
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -56,7 +57,9 @@ func testACopyHasEveryRow(t *testing.T, order Order) {
 			source := summed(t, from).fill(size[0], size[1]).fill(size[0], size[1])
 			<-source.compact(source.Rev())
 			state, stream := source.sendCopy(order)
-			used := source.backend.SizeInUse()
+			used, sent := source.backend.SizeInUse(), filepath.Join(t.TempDir(), databaseName)
+			content, err := os.ReadFile(from) // the next commit's digest has another count of free pages
+			require.NoError(t, errors.Join(err, os.WriteFile(sent, content, 0o600)))
 			source.close()
 
 			var file, again, passedOn bytes.Buffer
@@ -77,7 +80,7 @@ func testACopyHasEveryRow(t *testing.T, order Order) {
 			defer indexed.Close()
 			require.EqualValues(t, size[0], indexed.Keys())
 			require.LessOrEqual(t, int64(file.Len()), used+pageBytes)
-			require.Equal(t, boltRows(t, from), boltRows(t, to))
+			require.Equal(t, boltRows(t, sent), boltRows(t, to))
 			read, err := Open(to)
 			require.NoError(t, err)
 			require.Equal(t, read, table)

@@ -72,7 +72,6 @@ func (b *Backend) Defrag() error {
 	if old == nil {
 		return errors.Join(err, os.Remove(c.db.Path()), c.db.Close())
 	}
-	b.ForceCommit()    // which lists the new file's free pages
 	return old.Close() // which waits for its readers
 }
 
@@ -214,6 +213,7 @@ func (c *packedCopy) takeOver() (*bbolt.DB, error) {
 		return nil, err
 	}
 	c.b.must(durable.Sync(filepath.Dir(path))) // or a power cut could bring back a file that the log no longer reaches
+	c.b.hidden.forget()
 	return etcdhooks.UseDatabase(c.b.Backend, c.db), nil
 }
 

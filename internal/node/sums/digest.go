@@ -44,6 +44,8 @@ type digest struct {
 	// Swept is the last compaction whose rows have all been deleted. See writeTx.put.
 	Swept   fleet.Revision `json:"swept"`
 	History History        `json:"history"`
+	// Free is about how many bytes of a large file are free pages. It is only for reports, until those have been found.
+	Free int64 `json:"free,omitzero"`
 }
 
 // total stands for a bucket's rows, in any order. An empty bucket's is zero, like a missing one's.

@@ -21,7 +21,7 @@ func save(t *testing.T, snapshot backend.Snapshot) string {
 	n, err := snapshot.WriteTo(&file)
 	require.NoError(t, errors.Join(err, snapshot.Close(), os.WriteFile(path, file.Bytes(), 0o600)))
 	require.Equal(t, snapshot.Size(), n)
-	require.NoError(t, scrub(path, required))
+	require.NoError(t, scrub(t.Context(), path, required))
 	return path
 }
 

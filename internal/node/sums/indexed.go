@@ -9,7 +9,6 @@ import (
 
 	"requorum/internal/core/rows"
 	"requorum/internal/node/boltfile"
-	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/keystore/index"
 	"requorum/internal/node/threads"
 )
@@ -91,9 +90,6 @@ func resume(path string, want demand, dir string) (t *Table) {
 			if err == nil {
 				t, err = s.table, s.resume(x)
 			}
-			if err == nil {
-				err = f.CheckFreePages()
-			}
 			return err
 		})
 		if err == nil {
@@ -137,52 +133,15 @@ func (s *scan) resume(x *index.Index) error {
 		return fmt.Errorf("%w: its checksums do not add up to the digest", index.ErrStale)
 	}
 	t.digest.Buckets[keyName], t.end, t.digest.Revision = found, last.next(), max(t.digest.Revision, last.revision)
-	t.digest.History, t.digest.Swept, t.resumed = s.stored.History, s.stored.Swept, true
+	t.digest.History, t.digest.Swept, t.digest.Free, t.resumed = s.stored.History, s.stored.Swept, s.stored.Free, true
 	t.noteAccounts()
 	t.largest.Store(x.Largest())
 	t.index = func() (*index.Index, error) { return x, nil }
 	return nil
 }
 
-const (
-	// QuickStartAbove is the size from which a database keeps what spares a start its scan. A smaller one is read in a moment.
-	QuickStartAbove = 16 << 20
-	// mostListed bounds the free pages that each commit lists, at 8 bytes each.
-	mostListed = 256 << 10
-)
+// QuickStartAbove is the size from which a database keeps what spares a start its scan. A smaller one is read in a moment.
+const QuickStartAbove = 16 << 20
 
 // StartsQuickly reports whether a start will probably read only a little of a database, whose index is in dir.
-func StartsQuickly(path, dir string) bool { return index.Exists(dir) && boltfile.ListsFreePages(path) }
-
-// chooseFreeList has the next commit save the list of free pages if that pays. It needs the batch's lock.
-func (b *Backend) chooseFreeList() {
-	tx, _ := etcdhooks.OpenBatch(b.Backend)
-	stats := tx.DB().Stats()
-	tx.DB().NoFreelistSync = tx.Size() < QuickStartAbove || stats.FreePageN+stats.PendingPageN > mostListed
-}
-
-// scanAndList is for a large database that has a digest and no list of free pages, as one that release 0.1 ran on. The scan
-// that proves it also finds those pages. bbolt would otherwise read the file a second time, and a page at a time if the cache is short.
-// It returns nil for any other database.
-func scanAndList(path string, want demand, dir string) (*Table, error) {
-	f, err := boltfile.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	if f.Bytes() < QuickStartAbove || boltfile.ListsFreePages(path) {
-		return nil, nil
-	}
-	s, err := beginScan(f, want)
-	if err != nil || s.stored == nil {
-		return nil, err
-	}
-	t, err := s.finishIndexed(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := f.SaveFreePages(); err != nil { // as on a full disk
-		slog.Warn("the database's free pages could not be listed, so bbolt will look for them", "err", err)
-	}
-	return t, nil
-}
+func StartsQuickly(path, dir string) bool { return index.Exists(dir) && isLarge(path) }

@@ -2,9 +2,7 @@ package sums
 
 import (
 	"encoding/binary"
-	"iter"
 	"math"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
@@ -70,106 +68,3 @@ func (r keyRow) compare(s keyRow) int { return r.place().Compare(s.place()) }
 
 // next is the first place after the row.
 func (r keyRow) next() keyRow { return keyRow{revision: r.revision, part: r.part + 1} }
-
-// chunkRows keeps a deletion's move, and the spare room of a small database, to 8 KB.
-const chunkRows = 512
-
-// keyRows is a sorted list. Rows come only at its end, and go in order, so chunks of a plain slice
-// do: a B-tree would stand half empty, and cost a search for each row of a boot.
-type keyRows struct {
-	chunks [][]keyRow
-	// starts has, for each chunk, a place that is after the chunk before and not after its own first row.
-	starts []keyRow
-}
-
-func (k *keyRows) append(r keyRow) {
-	if n := len(k.chunks); n == 0 || len(k.chunks[n-1]) >= chunkRows {
-		k.chunks, k.starts = append(k.chunks, make([]keyRow, 0, chunkRows)), append(k.starts, r)
-	}
-	last := &k.chunks[len(k.chunks)-1]
-	*last = append(*last, r)
-}
-
-// search returns the index of the first row that is not before the place.
-func search(rows []keyRow, at keyRow) int {
-	low, high := 0, len(rows)
-	for low < high {
-		if mid := int(uint(low+high) / 2); rows[mid].before(at) {
-			low = mid + 1
-		} else {
-			high = mid
-		}
-	}
-	return low
-}
-
-// locate returns where a row at the place is, or would be. There must be a chunk.
-func (k *keyRows) locate(at keyRow) (chunk, i int) {
-	chunk = max(search(k.starts, at.next())-1, 0)
-	rows := k.chunks[chunk]
-	// Until a compaction, a row is mostly as far in as its revision is high. That saves the search's cache misses.
-	if guess := uint64(at.revision - k.starts[chunk].revision); guess < uint64(len(rows)) &&
-		rows[guess].revision == at.revision && rows[guess].part == at.part {
-		return chunk, int(guess)
-	}
-	return chunk, search(rows, at)
-}
-
-func (k *keyRows) find(at keyRow) (keyRow, bool) {
-	if len(k.chunks) == 0 {
-		return keyRow{}, false
-	}
-	chunk, i := k.locate(at)
-	if rows := k.chunks[chunk]; i < len(rows) && !at.before(rows[i]) {
-		return rows[i], true
-	}
-	return keyRow{}, false
-}
-
-// from yields the rows that are not before the place.
-func (k *keyRows) from(at keyRow) iter.Seq[keyRow] {
-	return func(yield func(keyRow) bool) {
-		if len(k.chunks) == 0 {
-			return
-		}
-		chunk, i := k.locate(at)
-		for _, rows := range k.chunks[chunk:] {
-			for _, r := range rows[i:] {
-				if !yield(r) {
-					return
-				}
-			}
-			i = 0
-		}
-	}
-}
-
-// upTo returns the row at the place and those just before it, in order and count in all. It returns none if there is no such row.
-func (k *keyRows) upTo(at keyRow, count int) (rows []keyRow) {
-	if _, found := k.find(at); !found {
-		return nil
-	}
-	chunk, i := k.locate(at)
-	for rest := k.chunks[chunk][:i+1]; ; rest = k.chunks[chunk] {
-		rows = slices.Concat(rest[max(len(rest)+len(rows)-count, 0):], rows)
-		if chunk--; chunk < 0 || len(rows) == count {
-			return rows
-		}
-	}
-}
-
-// remove takes out a row that find has found.
-func (k *keyRows) remove(at keyRow) {
-	chunk, i := k.locate(at)
-	rows := slices.Delete(k.chunks[chunk], i, i+1)
-	switch {
-	case chunk > 0 && len(k.chunks[chunk-1])+len(rows) <= chunkRows/2:
-		k.chunks[chunk-1], rows = slices.Concat(k.chunks[chunk-1], rows), nil
-	case len(rows) <= cap(rows)/2:
-		rows = slices.Clone(rows)
-	}
-	k.chunks[chunk] = rows
-	if len(rows) == 0 {
-		k.chunks, k.starts = slices.Delete(k.chunks, chunk, chunk+1), slices.Delete(k.starts, chunk, chunk+1)
-	}
-}

@@ -159,7 +159,9 @@ func (s *scan) finish() (*Table, error) {
 	t := s.table
 	var all []keyRow
 	if s.stored != nil { // no row takes up less of the file than it does here
-		all = make([]keyRow, 0, min(max(s.stored.Buckets[keyName].Rows, 0), s.file.Bytes()/keyRowBytes))
+		room, free := outsideHeap[keyRow](min(max(s.stored.Buckets[keyName].Rows, 0), s.file.Bytes()/keyRowBytes))
+		defer free()
+		all = room[:0]
 	}
 	if err := s.keys(context.Background(), func(r keyRow) { all = append(all, r) }); err != nil {
 		return nil, err
@@ -169,6 +171,9 @@ func (s *scan) finish() (*Table, error) {
 		t.keys.append(r)
 	}
 	t.noteAccounts()
+	if s.file.Bytes() >= QuickStartAbove {
+		t.digest.Free = s.file.Unused().Count() * s.file.PageSize
+	}
 	t.digest.History = (History{Since: t.digest.Applied})
 	if s.stored != nil {
 		t.digest.History, t.digest.Swept = s.stored.History, s.stored.Swept
@@ -178,19 +183,19 @@ func (s *scan) finish() (*Table, error) {
 
 // Scrub reads all of a database or snapshot file. It is refused as Damaged only for a definite
 // finding. In a file with no digest, such as stock etcd's, it can't see a changed byte inside a value.
-func Scrub(path string) error { return scrub(path, demandOf(path)) }
+func Scrub(path string) error { return ScrubUntil(context.Background(), path) }
+
+// ScrubUntil is Scrub, and gives up if ctx ends.
+func ScrubUntil(ctx context.Context, path string) error { return scrub(ctx, path, demandOf(path)) }
 
 // CanResum reports whether a file is well formed, so that Resum would make it pass.
-func CanResum(path string) bool { return scrub(path, ignored) == nil }
+func CanResum(path string) bool { return scrub(context.Background(), path, ignored) == nil }
 
-func scrub(path string, want demand) error {
+func scrub(ctx context.Context, path string, want demand) error {
 	return boltfile.View(path, func(f *boltfile.File) error {
 		s, err := beginScan(f, want)
 		if err == nil {
-			err = s.keys(context.Background(), nil)
-		}
-		if err == nil {
-			err = f.CheckFreePages()
+			err = s.keys(ctx, nil)
 		}
 		return err
 	})

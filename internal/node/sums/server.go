@@ -20,7 +20,6 @@ import (
 
 	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/boltfile"
 	"requorum/internal/node/etcdhooks"
 )
 
@@ -88,11 +87,7 @@ func (g *Guard) NewServer(c config.ServerConfig) (_ *etcdserver.EtcdServer, err 
 func (g *Guard) beginProof(want demand) <-chan *proof {
 	proved := make(chan *proof, 1)
 	if file, err := os.Stat(g.path); err == nil && g.IndexDir != "" {
-		t, err := scanAndList(g.path, want, g.IndexDir)
-		if g.must(err); t == nil {
-			t = resume(g.path, want, g.IndexDir)
-		}
-		if t != nil {
+		if t := resume(g.path, want, g.IndexDir); t != nil {
 			proved <- &proof{file, t}
 			return proved
 		}
@@ -115,10 +110,8 @@ func (g *Guard) boot(c config.ServerConfig) (*etcdserver.EtcdServer, error) {
 		}
 		return s, err
 	}
-	if boltfile.ListsFreePages(g.path) { // so bbolt will not walk the file
-		defer etcdhooks.MapLazily()()
-		defer etcdhooks.KeepFreePages()()
-	}
+	hideFreePages(g.path)
+	etcdhooks.MapLazily()
 	return etcdhooks.NewServerWithoutStore(c)
 }
 
@@ -217,6 +210,9 @@ func (g *Guard) receive(at fleet.Index) error {
 	if fleet.ReasonOf(err) != "" {
 		return errors.Join(err, os.Remove(path)) // or etcd would keep it in place of the next one sent
 	} else if err == nil {
+		if g.IndexDir != "" {
+			hideFreePages(path)
+		}
 		g.received.Store(&p)
 		g.awaited = max(g.awaited, at)
 	}

@@ -29,9 +29,9 @@ type snapshot struct {
 	swept fleet.Revision
 	state boltfile.State
 	// meta has its first pages, which later commits do overwrite.
-	meta  []byte
-	pages *os.File
-	end   func() error
+	meta    []byte
+	pages   *os.File
+	release func() error
 }
 
 // Snapshot returns one that can't be written out in full unless it is sound. etcd uses it for a peer.
@@ -53,11 +53,10 @@ func (b *Backend) snapshot() snapshot {
 	size := int64(tx.DB().Info().PageSize)
 	meta := make(firstBytes, 0, boltfile.MetaPages*size)
 	_, _ = tx.WriteTo(&meta) // which stops once it is full, before anything is read
-	boltfile.ForgetFreePages(meta)
-	s := snapshot{b, applied, swept, boltfile.State{PageSize: size, Root: uint64(tx.Cursor().Bucket().Root()), Pages: uint64(tx.Size() / size)}, meta, file, etcds.Close}
+	s := snapshot{b, applied, swept, boltfile.State{PageSize: size, Root: uint64(tx.Cursor().Bucket().Root()), Pages: uint64(tx.Size() / size), TxID: uint64(tx.ID())}, meta, file, etcds.Close}
 	if own, done, err := b.files.share(file); err == nil { // or else a defragmentation waits for it
 		end := etcdhooks.Unmap(etcds)
-		s.pages, s.end = own, func() error { defer done(); return end() }
+		s.pages, s.release = own, func() error { defer done(); return end() }
 	}
 	return s
 }
@@ -75,18 +74,22 @@ func (f *firstBytes) Write(p []byte) (int, error) {
 }
 
 func (s snapshot) Size() int64  { return s.state.Bytes() }
-func (s snapshot) Close() error { return s.end() }
+func (s snapshot) Close() error { return s.release() }
 
 // Scrub checks every row as the disk has it, while reads and writes go on. It fails only if ctx ends.
 func (b *Backend) Scrub(ctx context.Context) error { return b.ScrubAtPace(ctx, nil, nil) }
 
 // ScrubAtPace is Scrub. It tells pace of the size of each read beforehand, and shows each key row, in no order. Either may be nil.
 func (b *Backend) ScrubAtPace(ctx context.Context, pace func(bytes int), show func(key, value []byte)) error {
-	s := b.snapshot()
+	s := b.beginSearch()
 	f := s.file()
 	defer f.FromDisk()()
 	f.OnRead = pace
-	return errors.Join(s.proveBy(ctx, f, func(found *scan) { found.show = show }), s.Close())
+	err := s.proveBy(ctx, f, func(found *scan) { found.show = show })
+	if err == nil {
+		defer s.end(f)
+	}
+	return errors.Join(err, s.Close())
 }
 
 func (s snapshot) file() *boltfile.File { return boltfile.At(s.pages, s.state) }

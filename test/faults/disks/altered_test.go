@@ -61,7 +61,7 @@ faults: [{at: 5s, do: revive, target: z1}, {do: whole}]
 		if err != nil {
 			return err
 		}
-		all := append(others, leader)
+		all := slices.Concat(others, []drill.Member{leader})
 		slices.SortFunc(all, func(a, b drill.Member) int { return cmp.Compare(a.Machine, b.Machine) })
 		lagging, lost := all[0], all[1]
 		damaged = all[2]

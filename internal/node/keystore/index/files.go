@@ -122,6 +122,25 @@ func chain(dir string) (spans []span, _ error) {
 	return spans, err
 }
 
+// Link gives another directory the same index, for the same database. The files never change, so they are shared.
+func Link(from, to string) error {
+	spans, err := chain(from)
+	if len(spans) == 0 {
+		return nil
+	} else if err == nil {
+		err = os.Mkdir(to, 0o700)
+	}
+	for _, s := range spans {
+		if err == nil {
+			err = os.Link(filepath.Join(from, s.name()), filepath.Join(to, s.name()))
+		}
+	}
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(to))
+	}
+	return durable.Sync(to)
+}
+
 // Exists reports whether a directory has an index, which may yet turn out not to fit its database.
 func Exists(dir string) bool {
 	spans, _ := chain(dir)

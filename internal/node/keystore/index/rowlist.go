@@ -29,7 +29,7 @@ func deathOf(e *Entry, replaced fleet.Revision) item {
 	return item{Row: rows.Row{Place: e.Place}, dies: max(replaced, e.Revision+1), deleted: e.Deleted}
 }
 
-// listWriter makes a list from items in their order. Each place is given as the step from the place after the one before.
+// listWriter makes a list from items in their order.
 type listWriter struct {
 	out    *content
 	deaths bool
@@ -44,14 +44,7 @@ func (w *listWriter) add(it item) {
 	if len(w.block) == 0 {
 		w.fences, w.last = append(w.fences, fence{place: it.Place}), it.Place
 	}
-	step, parts := it.Revision-w.last.Revision, it.Part
-	if step == 0 {
-		parts -= w.last.Part + 1
-	}
-	w.block = appendNumbers(w.block, uint64(step)<<1|bit(parts != 0))
-	if parts != 0 {
-		w.block = appendNumbers(w.block, uint64(parts))
-	}
+	w.block = w.last.AppendStep(w.block, it.Place)
 	if w.deaths {
 		w.block = appendNumbers(w.block, uint64(it.dies-it.Revision)<<1|bit(it.deleted))
 	} else {
@@ -101,15 +94,7 @@ func (c *listCursor) next() (*item, error) {
 		}
 		c.unread, c.at.Place, c.fences = block, c.fences[0].place, c.fences[1:]
 	}
-	head := c.unread.number()
-	if step := fleet.Revision(head >> 1); step == 0 {
-		c.at.Part++
-	} else {
-		c.at.Place = rows.Place{Revision: c.at.Revision + step}
-	}
-	if head&1 != 0 {
-		c.at.Part += uint32(c.unread.number())
-	}
+	c.at.Place, c.unread = c.at.Step(c.unread)
 	if c.deaths {
 		n := c.unread.number()
 		c.at.dies, c.at.deleted = c.at.Revision+fleet.Revision(n>>1), n&1 != 0

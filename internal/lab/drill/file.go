@@ -119,7 +119,7 @@ func readGroup(v value) (g Group) {
 func readStep(v value) (s Step) {
 	v.Mapping(fields{
 		"at": duration(&s.At), "when": word(&s.When, phases...), "after": duration(&s.After),
-		"do": word(&s.Do, Kill, Pause, Revive, Resume, DelayStatus, Slow, LosePackets, Signal, Stutter,
+		"do": word(&s.Do, Kill, Pause, Revive, Resume, DelayStatus, Slow, LosePackets, Signal, Stutter, Starve,
 			Wipe, Delete, Save, Rollback, Copy, Swap, Corrupt, AwaitBlocked, AwaitWhole, Override, Rebalance, WhatIf),
 		"target": word(&s.Target), "group": word(&s.Group), "members": word(&s.Members),
 		"count":   func(v value) { s.Count = v.Integer(1, 5) },

@@ -149,6 +149,7 @@ func (d *Drill) result(c *cluster, h *history.History) report.Cluster {
 		Name: c.spec.Name, Group: c.group.Name, Expected: string(c.group.Outcome), Hit: c.hit, LostQuorum: c.lostQuorum,
 		Serves:  c.group.Outcome == Serves || c.group.Outcome == Degraded || c.group.Outcome == Either && h.Final != nil,
 		FaultAt: report.Seconds(fault.From), Writable: report.Seconds(history.Total(outages)), FullSize: report.Never,
+		ClientWaits: report.Seconds(history.Total(history.OfClient(outages, d.heldUp))),
 		LongestWait: report.Seconds(history.LongestWait(probes, d.first.From)),
 		Generations: []fleet.Generation{c.initial}, Blocked: c.guarantee,
 		OnTwoVoters: report.Seconds(c.onTwoVoters), Verdict: history.Check(h, checkPatience),

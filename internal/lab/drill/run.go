@@ -62,6 +62,7 @@ type Options struct {
 
 // Drill is a scenario being run. A test's own faults use its exported parts.
 type Drill struct {
+	starvation
 	// Fleet is nil if the fleet is not simulated.
 	Fleet *sim.Fleet
 	// Admin is nil when another contender runs.
@@ -293,6 +294,8 @@ func (d *Drill) exercise(ctx context.Context) time.Duration {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer stop()
+	d.fed, d.feed = context.WithCancel(ctx)
+	defer d.Feed()
 	for _, c := range d.clusters {
 		wg.Go(func() { c.tenant.Run(running, d.epoch) })
 		if every := d.scenario.CompactEvery; every > 0 {
@@ -302,6 +305,7 @@ func (d *Drill) exercise(ctx context.Context) time.Duration {
 	wg.Go(func() { d.observe(running) })
 	wg.Go(func() { d.runCrowds(running) })
 	wg.Go(func() { d.meterHost(running) })
+	wg.Go(func() { d.watchOwnHost(running) })
 	for i, s := range d.scenario.Faults {
 		if err := d.step(ctx, s); err != nil {
 			d.aborted = true
@@ -309,6 +313,7 @@ func (d *Drill) exercise(ctx context.Context) time.Duration {
 			return d.now()
 		}
 	}
+	d.starving.Wait()
 	d.settle(ctx)
 	return d.now()
 }

@@ -107,8 +107,10 @@ const (
 	Signal Action = "signal"
 	// Stutter stops them for By at a time, and lets them run for a moment in between.
 	Stutter Action = "stutter"
-	Wipe    Action = "wipe"   // empties the volume's directory
-	Delete  Action = "delete" // removes it
+	// Starve takes Percent of the CPU time from their machines, or from those of a Target, in stops of up to By.
+	Starve Action = "starve"
+	Wipe   Action = "wipe"   // empties the volume's directory
+	Delete Action = "delete" // removes it
 	// Save keeps a copy for Rollback, and harms nothing.
 	Save     Action = "save"
 	Rollback Action = "rollback"
@@ -175,6 +177,7 @@ type Step struct {
 	Count   int
 
 	// Volumes is for Kill, Pause and WhatIf, By for DelayStatus and Stutter, Factor for Slow, Percent for LosePackets, and For for those four.
+	// Starve takes Percent, For and By.
 	Volumes sim.Volumes
 	By, For time.Duration
 	Factor  float64
@@ -286,7 +289,7 @@ var selectors = []string{All, Leader, Followers, Majority, Minority, Source, Lea
 func (sc *Scenario) checkStep(s Step) error {
 	custom := s.Func != nil || s.Each != nil
 	switch {
-	case custom != (s.Do == ""), !custom && !s.simulated() && !s.onDisk() && !s.byPerson() && s.Do != Signal && s.Do != Stutter && s.Do != WhatIf:
+	case custom != (s.Do == ""), !custom && !s.simulated() && !s.onDisk() && !s.byPerson() && s.Do != Signal && s.Do != Stutter && s.Do != Starve && s.Do != WhatIf:
 		return errors.New("a step needs one action")
 	case s.Target != "" && !sc.hasPlace(s.Target) && !sc.hasOperator(s.Target):
 		return fmt.Errorf("%.60q is no zone, rack, machine or operator of this fleet", s.Target)
@@ -308,6 +311,10 @@ func (sc *Scenario) checkStep(s Step) error {
 		return errors.New("signal, and no other action, needs a signal")
 	case (s.Do == Corrupt) != (s.Damage != ""):
 		return errors.New("corrupt, and no other action, needs a damage")
+	case s.Do == Starve:
+		if s.Percent < 1 || s.Percent > 99 || s.For <= 0 || s.By < 0 || s.Factor != 0 || s.Process != "" || sc.hasOperator(s.Target) {
+			return errors.New("starve needs percent, from 1 to 99, and for; it acts on whole machines, and takes no factor, process or operator")
+		}
 	case (s.Do == DelayStatus || s.Do == Stutter) != (s.By > 0), (s.Do == Slow) != (s.Factor > 0), (s.Do == LosePackets) != (s.Percent > 0),
 		(s.By > 0 || s.Factor > 0 || s.Percent > 0) != (s.For > 0):
 		return errors.New("stutter or delay-status needs by and for, lose-packets needs percent and for, and slow needs factor and for; no other action takes them")

@@ -104,6 +104,8 @@ func (d *Drill) act(ctx context.Context, s Step, clusters []*cluster) error {
 		victims, err = d.simulate(ctx, s, running, hit)
 	case s.Do == Stutter:
 		victims, err = stutter(ctx, s, running, hit)
+	case s.Do == Starve:
+		err = d.starve(ctx, s, running, hit)
 	case s.Do == Signal:
 		victims, err = signal(s, running, hit)
 	default:

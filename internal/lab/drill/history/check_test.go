@@ -305,6 +305,14 @@ func TestALateAnswerIsAnOutage(t *testing.T) {
 	require.Equal(t, []Window{{1900 * ms, 3100 * ms}, {8000 * ms, 9500 * ms}}, WithLate(outages, ops))
 }
 
+func TestOnlyALaterWaitThatWouldNotHaveBeenLateIsTheClients(t *testing.T) {
+	const ms = time.Millisecond
+	outages := []Window{{0, 500 * ms}, {1000 * ms, 1500 * ms}, {2000 * ms, 2600 * ms}, {3000 * ms, 3100 * ms}, {4000 * ms, Never}}
+	heldUp := []Window{{2000 * ms, 2200 * ms}, {0, 1100 * ms}, {1300 * ms, 1450 * ms}, {2100 * ms, 2300 * ms}, {4000 * ms, 9000 * ms}}
+	require.Equal(t, outages[1:2], OfClient(outages, heldUp))
+	require.Empty(t, OfClient(outages, nil))
+}
+
 func TestAFailureIsNamedByItsCause(t *testing.T) {
 	for text, want := range map[string]string{
 		"time-out": "time-out",

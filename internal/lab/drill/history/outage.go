@@ -48,16 +48,36 @@ func WithLate(outages []Window, ops []Op) []Window {
 			all = append(all, Window{o.Start, o.End})
 		}
 	}
+	return merge(all)
+}
+
+// merge sorts the windows, and joins those that overlap.
+func merge(all []Window) (merged []Window) {
 	slices.SortStableFunc(all, func(a, b Window) int { return cmp.Compare(a.From, b.From) })
-	merged := all[:1]
-	for _, w := range all[1:] {
-		if last := &merged[len(merged)-1]; w.From <= last.To {
-			last.To = max(last.To, w.To)
+	for _, w := range all {
+		if last := len(merged) - 1; last >= 0 && w.From <= merged[last].To {
+			merged[last].To = max(merged[last].To, w.To)
 		} else {
 			merged = append(merged, w)
 		}
 	}
 	return merged
+}
+
+// OfClient returns the later outages that the client's own host explains: without the time in which that was held up,
+// they would not have been Late. The first outage is always the fault's.
+func OfClient(outages, heldUp []Window) (explained []Window) {
+	heldUp = merge(slices.Clone(heldUp))
+	for _, o := range outages[1:] {
+		left := o.To - o.From
+		for _, w := range heldUp {
+			left -= max(min(w.To, o.To)-max(w.From, o.From), 0)
+		}
+		if left <= Late && left < o.To-o.From {
+			explained = append(explained, o)
+		}
+	}
+	return explained
 }
 
 // Pinpoint narrows the window of a fault to the probe that met it: the one that waited longest, of those

@@ -43,6 +43,9 @@ type Breakdown struct {
 	Writable    Spread `json:"writable"`
 	FirstOutage Spread `json:"firstOutage"`
 	LaterWaits  Spread `json:"laterWaits"`
+	// ClientWaits is the part of the later waits that the clients' own starved host explains. WithoutClient is Writable without it.
+	ClientWaits   Spread `json:"clientWaits"`
+	WithoutClient Spread `json:"withoutClient"`
 	// Limit is zero if the hardware was not measured.
 	Limit  Limit   `json:"limit,omitzero"`
 	Phases []Phase `json:"phases"`
@@ -58,6 +61,13 @@ func (c Cluster) laterWaits() Seconds {
 	return c.Writable - c.firstOutage()
 }
 
+func (c Cluster) withoutClient() Seconds {
+	if c.Writable == Never {
+		return Never
+	}
+	return c.Writable - c.ClientWaits
+}
+
 // breakDown returns nil if there are no such clusters.
 func (r *Report) breakDown(lostQuorum bool, limit Limit) *Breakdown {
 	clusters := r.where(func(c Cluster) bool { return c.Hit && c.Serves && c.LostQuorum == lostQuorum })
@@ -68,6 +78,7 @@ func (r *Report) breakDown(lostQuorum bool, limit Limit) *Breakdown {
 		Writable: spread(clusters, func(c Cluster) Seconds { return c.Writable }), FirstOutage: spread(clusters, Cluster.firstOutage),
 		LaterWaits: spread(clusters, Cluster.laterWaits), Phases: PhasesOf(clusters), Waits: waitsOf(clusters),
 	}
+	b.ClientWaits, b.WithoutClient = spread(clusters, func(c Cluster) Seconds { return c.ClientWaits }), spread(clusters, Cluster.withoutClient)
 	b.Tail = tailOf(clusters, b.Phases)
 	// Only a recovery's timeline says whether a whole rack or zone was lost. With none, the shorter wait is the safe bound.
 	notice, recovered := r.Hardware.SuspectAfter, r.where(func(c Cluster) bool { return c.Recovery != nil })

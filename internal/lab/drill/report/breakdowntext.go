@@ -79,6 +79,10 @@ func (r *Report) timesText(w io.Writer, kinds []kind) {
 		row(fmt.Sprintf("%d that %s", k.Writable.Clusters, k.name), k.Writable, least)
 		row("  first outage", k.FirstOutage, "the same")
 		row("  later waits", k.LaterWaits, "0")
+		if k.ClientWaits.Max > 0 {
+			row("    of a starved client's host", k.ClientWaits, "0")
+			row("  in all, without those", k.WithoutClient, "as in all")
+		}
 	}
 	table(w, rows)
 }

@@ -75,6 +75,8 @@ type Cluster struct {
 	Writable  Seconds `json:"writable"`
 	TwoVoters Seconds `json:"twoVoters,omitempty"`
 	FullSize  Seconds `json:"fullSize"`
+	// ClientWaits is the part of Writable that is later waits which the starved host of its own clients explains.
+	ClientWaits Seconds `json:"clientWaits,omitempty"`
 	// OnTwoVoters is how long it was open with only two, by the operator's word at each look.
 	OnTwoVoters Seconds `json:"onTwoVoters,omitempty"`
 	// LongestWait is the longest that its probes went unacknowledged.

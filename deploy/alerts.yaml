@@ -141,6 +141,14 @@ groups:
           summary: '{{ $value | printf "%.0f" }} machines of zone {{ $labels.zone }} are in a {{ $labels.health }} place, and clusters are leaving it'
           next: requorum status
 
+      - alert: RequorumMachineSlow
+        expr: max by (job, fleet, zone, machine) (requorum_machine_slow) >= 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: 'Machine {{ $labels.machine }} in zone {{ $labels.zone }} is far slower than the others, and work is leaving it'
+          next: requorum status
+
       - alert: RequorumClustersNearQuota
         expr: quantile by (job, fleet) (0.5, requorum_clusters_near_quota) >= 1
         for: 15m

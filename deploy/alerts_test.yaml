@@ -158,13 +158,14 @@ tests:
       - { series: 'requorum_clusters{job="requorum",fleet="ill",instance="b",state="Full"}', values: 1x130 }
       - { series: 'requorum_operators{job="requorum",fleet="ill",instance="b"}', values: 0x130 }
       - { series: 'requorum_machines_unwell{job="requorum",fleet="ill",instance="b",zone="z0",health="sick"}', values: 9x130 }
+      - { series: 'requorum_machine_slow{job="requorum",fleet="ill",instance="b",zone="z1",machine="m7"}', values: 1x130 }
       - { series: 'up{job="requorum",fleet="ill",instance="b"}', values: 1x130 }
       - { series: 'up{job="requorum-dead",instance="c"}', values: 0x130 }
     promql_expr_test:
       - expr: count by (job, fleet) (ALERTS{alertstate="firing"})
         eval_time: 125m
         exp_samples:
-          - { labels: '{job="requorum",fleet="ill"}', value: 10 } # all but the next two, and the clusters' page, which gives way to the scheduler's
+          - { labels: '{job="requorum",fleet="ill"}', value: 11 } # all but the next two, and the clusters' page, which gives way to the scheduler's
           - { labels: '{job="requorum-dead"}', value: 2 } # no control plane, and an operator down
 
   - name: maintenance raises no alert, and hides no other trouble

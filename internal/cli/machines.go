@@ -13,6 +13,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/room"
+	"requorum/internal/core/strain"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
@@ -167,17 +168,23 @@ type machineRow struct {
 	hosts.MachineState
 	Disk   room.Disk   `json:"disk,omitzero"`
 	Memory room.Memory `json:"memory,omitzero"`
-	// Health is that of its rack or zone.
-	Health string `json:"health,omitempty"`
+	// Health is that of its rack or zone, or else says that the machine itself is slow. Slow then says why.
+	Health string         `json:"health,omitempty"`
+	Slow   string         `json:"slow,omitempty"`
+	Strain strain.Reading `json:"strain,omitzero"`
 }
 
 func withRoom(joined []hosts.MachineState, view api.Overview) []machineRow {
-	rooms, rows := map[fleet.MachineID]room.Machine{}, []machineRow{}
+	views, rows := map[fleet.MachineID]api.MachineView{}, []machineRow{}
 	for _, m := range view.Machines {
-		rooms[m.ID] = m.Room
+		views[m.ID] = m
 	}
 	for _, m := range joined {
-		rows = append(rows, machineRow{m, rooms[m.ID].Disk, rooms[m.ID].Memory, string(view.Verdict.Of(fleet.Site{Zone: m.Zone, Rack: m.Rack, Machine: m.ID}))})
+		seen, health := views[m.ID], view.Verdict.Of(fleet.Site{Zone: m.Zone, Rack: m.Rack, Machine: m.ID})
+		if seen.Slow != "" {
+			health = cmp.Or(health, "slow")
+		}
+		rows = append(rows, machineRow{m, seen.Room.Disk, seen.Room.Memory, string(health), seen.Slow, seen.Strain})
 	}
 	return rows
 }

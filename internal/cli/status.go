@@ -190,6 +190,12 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 	if m := s.Maintenance; m != nil {
 		facts.row("Maintenance", fmt.Sprintf("%s until %s, by %s", m.Place, timestamp(m.Until), m.By))
 	}
+	for _, m := range s.Slow[:min(len(s.Slow), namesShown)] {
+		facts.row("Slow", fmt.Sprintf("machine %s: %s", m.Machine, m.Cause))
+	}
+	if more := len(s.Slow) - namesShown; more > 0 {
+		facts.row("Slow", fmt.Sprintf("and %d more, which -o json lists", more))
+	}
 	for _, u := range s.Unwell {
 		facts.row("Avoided", fmt.Sprintf("%s is %s: %s, or lately did", u.Place, u.Health, u.Cause))
 	}

@@ -22,3 +22,12 @@ func unwellPlaces(v detect.Verdict) (places []api.UnwellPlace) {
 	}
 	return places
 }
+
+func slowMachines(view api.Overview) (slow []api.SlowMachine) {
+	for _, m := range view.Machines {
+		if m.Slow != "" {
+			slow = append(slow, api.SlowMachine{Machine: m.ID, Cause: m.Slow})
+		}
+	}
+	return slow
+}

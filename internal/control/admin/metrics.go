@@ -79,6 +79,7 @@ var (
 	ageMetric       = describe("oldest_observation_seconds", "Age of the oldest observation behind any cluster's state.")
 	machinesMetric  = describe("machines", "Machines by zone, and by whether they are live or silent.", "zone", "state")
 	lostMetric      = describe("machines_lost", "Silent machines that are neither drained nor in maintenance.", "zone")
+	slowMetric      = describe("machine_slow", "1 for each machine that is far slower than the others, and than it used to be.", "zone", "machine")
 	unwellMetric    = describe("machines_unwell", "Machines in a rack or zone that is sick or failing.", "zone", "health")
 	roomMetric      = describe("volume_room", "Further volumes that a zone's live machines can attach, less those that are drained.", "zone")
 	waitingMetric   = describe("waiting_steps", "Steps that admission holds back, by resource.", "resource")
@@ -152,6 +153,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		all[m.Zone]++
 		if health := view.Verdict.Of(m.Site()); health != detect.Well {
 			unwell[health][m.Zone]++
+		}
+		if m.Slow != "" {
+			gauge(slowMetric, 1, string(m.Zone), string(m.ID))
 		}
 		if m.Silent {
 			silent[m.Zone]++

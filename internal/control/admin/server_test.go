@@ -201,6 +201,7 @@ func testMetrics(t *testing.T) {
 	bed.Add(blockedBilling())
 	bed.See(func(view *api.Overview) { view.Machines[0].Silent, view.Waiting = true, map[string]int{"attach": 7} })
 	bed.See(func(view *api.Overview) { view.Verdict = detect.Verdict{Health: detect.Sick, Zone: "z0"} })
+	bed.See(func(view *api.Overview) { view.Machines[1].ID, view.Machines[1].Slow = "m7", "its syncs take long" })
 	code, _ := scrapeAs(t, bed, pki.Tenant)
 	require.Equal(t, http.StatusForbidden, code)
 	_, text := scrapeAs(t, bed, pki.Viewer)
@@ -210,6 +211,7 @@ func testMetrics(t *testing.T) {
 		`requorum_clusters{state="Blocked"} 1`, `requorum_clusters{state="Unknown"} 0`, `requorum_machines{state="silent",zone="z0"} 1`, `requorum_machines_lost{zone="z0"} 1`,
 		`requorum_volume_room{zone="z0"} 117`, `requorum_waiting_steps{resource="attach"} 7`, `requorum_ledger_loaded 1`,
 		`requorum_machines_unwell{health="sick",zone="z0"} 4`, `requorum_machines_unwell{health="failing",zone="z0"} 0`,
+		`requorum_machine_slow{machine="m7",zone="z0"} 1`,
 		`requorum_fleet_paused 0`, `requorum_scheduler_silent 0`, `requorum_oldest_observation_seconds 0`,
 		`requorum_cluster_trouble{cluster="billing",priority="0",trouble="down"} 1`, `requorum_cluster_bytes{cluster="billing"} 0`,
 	} {

@@ -93,6 +93,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 		s.Oldest = new(slices.MaxFunc(view.Clusters, func(a, b message.Summary) int { return cmp.Compare(a.Age, b.Age) }))
 	}
 	s.Silent, s.SilentMachines = silentPlaces(view.Machines)
+	s.Slow = slowMachines(view)
 	s.Unwell, s.FailedUpgrades = unwellPlaces(view.Verdict), view.FailedUpgrades
 	s.Away = slices.Concat(view.Away, absentMachines(view))
 	if settings.Maintenance.Active(now) {

@@ -37,6 +37,7 @@ func (h *hints) publish() {
 	p.maintenance = h.o.store.CachedSettings().Maintenance
 	markMaintained(listed, p.maintenance, now)
 	h.weigh(now, listed)
+	h.strains.judge(listed, last, now)
 	judged := false
 	same := last.verdicts != nil && len(last.machines) == len(listed)
 	for i, m := range listed {
@@ -49,7 +50,7 @@ func (h *hints) publish() {
 		was := last.machines[m.ID]
 		m.Health = cmp.Or(m.Health, h.judge.Verdict().Of(m.Site()))
 		judged = judged || was.Health != m.Health
-		same = same && was.ID != "" && was.Silent == m.Silent && was.Suspect == m.Suspect && was.CutOff == m.CutOff && was.Drained == m.Drained && was.Leaving == m.Leaving
+		same = same && was.Pace.Slow == m.Pace.Slow && was.ID != "" && was.Silent == m.Silent && was.Suspect == m.Suspect && was.CutOff == m.CutOff && was.Drained == m.Drained && was.Leaving == m.Leaving
 		p.machines[m.ID] = m
 		p.zones.Add(m)
 		if m.Silent {

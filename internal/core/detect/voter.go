@@ -38,8 +38,10 @@ type Word struct {
 	Stalled  bool           `json:"stalled,omitempty"`
 	Mirrored bool           `json:"mirrored,omitempty"`
 	Last     fleet.Position `json:"last"`
-	// Sick is set while its place is.
+	// Sick is set while its place is, and while it stands aside for being slow.
 	Sick bool `json:"sick,omitempty"`
+	// Lag is how long it might hold up a write, if it led. Only an answer to another voter has it.
+	Lag time.Duration `json:"lag,omitzero"`
 }
 
 // Situation is what a voter knows.

@@ -5,6 +5,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/headroom"
+	"requorum/internal/core/strain"
 )
 
 // MemberState is a running member's view.
@@ -72,6 +73,8 @@ type MemberState struct {
 	Latency time.Duration `json:"latency,omitempty"`
 	// Sync is how long a sync of its log has lately taken. It is zero if it has made none for two seconds.
 	Sync time.Duration `json:"sync,omitzero"`
+	// CPU is how much of one core it has lately used.
+	CPU strain.Percent `json:"cpu,omitzero"`
 	// Stutters is set if it has lately waited long for the CPU time after time.
 	Stutters bool `json:"stutters,omitempty"`
 	// Laggards are the voters that have for a second acknowledged none of this leader's entries.

@@ -111,7 +111,7 @@ func (p *planner) heir(leader fleet.Member) (fleet.Member, bool) {
 	if placed := slices.DeleteFunc(slices.Clone(heirs), func(m fleet.Member) bool { return p.Machines[p.machineOf(m)].Health != detect.Well }); len(placed) > 0 {
 		heirs = placed
 	}
-	return slices.MinFunc(heirs, func(a, b fleet.Member) int { return cmp.Compare(p.latency(a), p.latency(b)) }), true
+	return slices.MinFunc(heirs, func(a, b fleet.Member) int { return cmp.Or(p.byPace(a, b), cmp.Compare(p.latency(a), p.latency(b))) }), true
 }
 
 // keepsUp reports whether a voter follows its leader closely.

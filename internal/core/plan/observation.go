@@ -13,6 +13,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/core/room"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/core/strain"
 )
 
 // Observation is one fresh look at a cluster. The record is read first, and the members after it.
@@ -112,6 +113,8 @@ type Machine struct {
 	Drained bool
 	// Health is that of its rack or zone.
 	Health detect.Health
+	// Pace is whether it is far slower than the other machines.
+	Pace strain.Verdict
 }
 
 // hasRoom reports whether another volume may go to the machine.

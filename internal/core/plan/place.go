@@ -163,7 +163,7 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 			if !machine.wellWithRoom() {
 				c.unwell++
 			}
-			if m.Fresh && p.gaveUpOn(id) {
+			if m.Fresh && p.gaveUpOn(id) || machine.Pace.Slow {
 				c.doubt++
 			}
 			if best == "" || cmp.Or(c.compare(bestCost), cmp.Compare(id, best)) < 0 {

@@ -59,7 +59,7 @@ func (t Topology) For(databaseBytes int64) Topology {
 }
 
 // Relocation returns the next move for a healthy cluster, or nil: off a drained, shared or sick machine,
-// and then, if rebalancing, out of a zone or rack that holds a majority, or off a machine that is short of bytes.
+// and then, if rebalancing, off a slow machine, out of a zone or rack that holds a majority, or off a machine that is short of bytes.
 // It tries no machine that has lately failed it.
 func (t Topology) Relocation(c fleet.Cluster, rebalance bool, now time.Time) *Relocation {
 	var members spread
@@ -67,7 +67,7 @@ func (t Topology) Relocation(c fleet.Cluster, rebalance bool, now time.Time) *Re
 		members.add(t.machines[m.Machine].Site())
 	}
 	free := func(id fleet.MachineID) bool {
-		return members.in(id.Place()) == 0 && t.machines[id].wellWithRoom() && t.machines[id].welcomes(t.databaseBytes)
+		return members.in(id.Place()) == 0 && t.machines[id].wellWithRoom() && !t.machines[id].Pace.Slow && t.machines[id].welcomes(t.databaseBytes)
 	}
 	untroubled := func(id fleet.MachineID) bool {
 		return free(id) && setbacksAt(t.machines[id].Site(), &c, false, t.machines, now) == 0
@@ -89,6 +89,9 @@ func (t Topology) Relocation(c fleet.Cluster, rebalance bool, now time.Time) *Re
 	}
 	if !rebalance {
 		return nil
+	}
+	if move := t.offSlowMachine(c, members, untroubled); move != nil {
+		return move
 	}
 	leave := func(m fleet.Member, from fleet.Place, others vacancies) *Relocation {
 		if members.in(from) < fleet.Majority(len(c.Members)) {
@@ -123,13 +126,17 @@ func (t Topology) relief(c fleet.Cluster, members spread, fit func(fleet.Machine
 		}
 		for _, id := range t.ample[at.Zone] {
 			to := t.machines[id]
-			spreads := to.Rack == at.Rack || members.in(to.Site().RackPlace()) < members.in(at.Site().RackPlace())
-			if spreads && to.Room.Ample(need) && fit(id) {
+			if members.staysSpread(at, to) && to.Room.Ample(need) && fit(id) {
 				return &Relocation{Volume: m.Volume, To: id.Place().Path(), Why: "its machine was short of disk or memory"}
 			}
 		}
 	}
 	return nil
+}
+
+// staysSpread reports whether a member's move within its zone leaves the members as well spread over the racks.
+func (s spread) staysSpread(from, to Machine) bool {
+	return to.Rack == from.Rack || s.in(to.Site().RackPlace()) < s.in(from.Site().RackPlace())
 }
 
 // ampleMachines keeps a few of each zone, so that a fleet with many short ones is no slower to review.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -42,7 +43,7 @@ func (p *planner) tendWill() {
 
 // willIsUnfit reports whether the will could not take effect, or would rest on a keeper that is not to be relied on.
 func (p *planner) willIsUnfit() bool {
-	return !p.wantsWills() || !p.next.WillStands() || slices.ContainsFunc(p.next.Will.Standbys, func(s fleet.WillMirror) bool {
+	return !p.wantsWills() || !p.next.WillStands() || p.willCouldBeQuicker() || slices.ContainsFunc(p.next.Will.Standbys, func(s fleet.WillMirror) bool {
 		keeper := p.Machines[s.Site.Machine]
 		return keeper.ID == "" || keeper.Silent || keeper.shunned()
 	})
@@ -110,7 +111,7 @@ func (p *planner) draft(tenureOf func(fleet.Member) (fleet.Tenure, fleet.Starts)
 	for _, m := range c.InForce(c.Generation) {
 		w.Mirrors = append(w.Mirrors, fleet.WillMirror{ID: m.ID, Of: m.Of.Volume, Site: p.Machines[m.Keeper].Site()})
 	}
-	heir := c.Identity(slices.MinFunc(survivors, p.byCalls))
+	heir := c.Identity(slices.MinFunc(survivors, func(a, b fleet.Member) int { return cmp.Or(p.byPace(a, b), p.byCalls(a, b)) }))
 	w.Heir = heir.In(c.NextGeneration(), heir.LineageOf())
 	taken := []fleet.Site{w.Voter(heir.Volume).Site}
 	for _, suffix := range []fleet.MirrorID{"a", "b"} {
@@ -153,11 +154,11 @@ func (p *planner) pickStandby(outside fleet.Place, taken []fleet.Site) (best fle
 			if !machine.mayKeep() || site.Within(outside) || slices.Contains(taken, site) {
 				continue
 			}
-			cost := []int{sharing(taken, site.RackPlace()), sharing(taken, name.Place()), hash(p.Nonce + string(id))}
+			cost := []int{machine.slowCost(), sharing(taken, site.RackPlace()), sharing(taken, name.Place()), hash(p.Nonce + string(id))}
 			if !found || slices.Compare(cost, least) < 0 {
 				best, least, found = site, cost, true
 			}
-			if cost[0] == 0 { // no other machine of the zone is further
+			if cost[0]+cost[1] == 0 { // no other machine of the zone is further
 				break
 			}
 		}

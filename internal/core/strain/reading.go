@@ -20,7 +20,7 @@ func ShareOf[T ~int64](part, whole T) Percent {
 
 // Reading is what an agent measures of its machine. A figure that it can't measure is zero.
 type Reading struct {
-	// Sync is how long the middle one of its members has lately taken to sync its log.
+	// Sync is how long the middle one of its members has lately taken to sync its log, or its mirrors to sync theirs, whichever is longer.
 	Sync time.Duration `json:"sync,omitzero"`
 	// Delay is how long work that falls due has lately waited for a core, for whatever reason.
 	Delay time.Duration `json:"delay,omitzero"`
@@ -30,6 +30,8 @@ type Reading struct {
 	CPU Percent `json:"cpu,omitzero"`
 	// Disk is for how much of the time the disk of its volumes has had work to do.
 	Disk Percent `json:"disk,omitzero"`
+	// Trouble is how all that compares with its own past.
+	Trouble Trouble `json:"trouble,omitzero"`
 }
 
 // A reading is worth reporting once a wait has changed by half and by noticedWait, or a share by noticedShare.
@@ -43,16 +45,16 @@ func (r Reading) Differs(was Reading) bool {
 	wait := func(a, b time.Duration) bool { return (a - b).Abs() >= max(noticedWait, min(a, b)/2) }
 	share := func(a, b Percent) bool { return max(a, b)-min(a, b) >= noticedShare }
 	measured := (r.Sync == 0) != (was.Sync == 0)
-	return measured || wait(r.Sync, was.Sync) || wait(r.Delay, was.Delay) || share(r.Withheld, was.Withheld) || share(r.CPU, was.CPU) || share(r.Disk, was.Disk)
+	return measured || r.Trouble != was.Trouble || wait(r.Sync, was.Sync) || wait(r.Delay, was.Delay) || share(r.Withheld, was.Withheld) || share(r.CPU, was.CPU) || share(r.Disk, was.Disk)
 }
 
-// Median sorts the waits and returns the middle one, or the shorter of the middle two. It is zero if there are none.
-func Median(waits []time.Duration) time.Duration {
-	if len(waits) == 0 {
+// Median sorts the figures and returns the middle one, or the shorter of the middle two. It is zero if there are none.
+func Median[T ~int64 | ~uint32](figures []T) T {
+	if len(figures) == 0 {
 		return 0
 	}
-	slices.Sort(waits)
-	return waits[(len(waits)-1)/2]
+	slices.Sort(figures)
+	return figures[(len(figures)-1)/2]
 }
 
 // Counters are a kernel's running totals of time.
@@ -61,8 +63,9 @@ type Counters struct {
 	Cores, Busy, Stolen time.Duration
 	// Quota is the CPU time that a control group allows in a second, or zero. The group has Used some, and has been Throttled for want of more.
 	Quota, Used, Throttled time.Duration
-	// Disk is for how long the disk has had work to do.
-	Disk time.Duration
+	// Disk is for how long the disk has had work to do, and Written is how many bytes it has taken.
+	Disk    time.Duration
+	Written int64
 }
 
 // Since returns the shares of the time that has passed since an earlier count.
@@ -73,4 +76,14 @@ func (c Counters) Since(was Counters, passed time.Duration) Reading {
 		CPU:      max(ShareOf(c.Busy-was.Busy, cores), ShareOf(c.Used-was.Used, allowed)),
 		Disk:     ShareOf(c.Disk-was.Disk, passed),
 	}
+}
+
+// LoadSince returns the work of that time, in which the machine's members have used so much of one core.
+func (c Counters) LoadSince(was Counters, passed time.Duration, members Percent) Load {
+	used, allowed := time.Duration(int64(passed)*int64(members)/100), time.Duration(c.Quota.Seconds()*float64(passed))
+	load := Load{CPU: max(ShareOf(used, c.Cores-was.Cores), ShareOf(used, allowed))}
+	if was.Written > 0 { // or else the disk was not yet known
+		load.Written = int64(float64(max(c.Written-was.Written, 0)) / passed.Seconds())
+	}
+	return load
 }

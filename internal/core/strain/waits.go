@@ -59,9 +59,9 @@ func (w *Waits) Lasting(now fleet.Uptime) time.Duration {
 	return 0
 }
 
-// Worst is how long waits have been at their worst, leaving out one slice. It is zero if there has been none.
+// Worst is the second longest of the recent slices' waits. It is zero if there has been none.
 func (w *Waits) Worst(now fleet.Uptime) time.Duration {
-	if means := w.means(now, slicesKept); len(means) > 0 {
+	if means := w.means(now, latestSlices); len(means) > 0 {
 		return means[max(len(means)-2, 0)]
 	}
 	return 0

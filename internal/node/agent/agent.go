@@ -177,6 +177,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	addCores(0)
 	shared.Share(a.Machine.Volumes())
 	a.findLimits()
+	a.gauges.strain.disk.Store(limits.DiskOf(a.Machine.Volumes()))
 	if err := errors.Join(a.adopt(), a.scan(false)); err != nil {
 		return err
 	}

@@ -60,6 +60,7 @@ type Config struct {
 // Keeper is safe for concurrent use.
 type Keeper struct {
 	config Config
+	syncs  syncTimes
 
 	mu      sync.Mutex
 	mirrors map[fleet.MirrorID]*kept

@@ -12,6 +12,7 @@ import (
 	"requorum/internal/core/mirror"
 	"requorum/internal/durable"
 	"requorum/internal/durable/budget"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/saves"
 )
 
@@ -108,6 +109,7 @@ func (k *Keeper) save(m *kept, link io.Closer, frame saves.Frame) (saves.Answer,
 	if m.atSegmentEnd() && k.measure(m) {
 		return saves.Answer{}, durable.ErrNoRoom
 	}
+	defer k.syncs.endSince(api.Now())
 	if err := m.append(frame, save); err != nil {
 		return saves.Answer{}, err
 	}

@@ -19,8 +19,10 @@ func (k Kernel) Counters(disk uint64) (c strain.Counters) {
 	_ = unix.SchedGetaffinity(0, &allowed) // on a host with more cores than a set holds, none is counted
 	k.countCores(&c, allowed.IsSet)
 	k.countQuota(&c)
-	const busyMilliseconds = 9
-	c.Disk = time.Duration(numberAt(strings.Fields(k.read("sys/dev/block", fmt.Sprintf("%d:%d", unix.Major(disk), unix.Minor(disk)), "stat")), busyMilliseconds)) * time.Millisecond
+	// These are positions among a disk's figures.
+	const sectorsWritten, busyMilliseconds, sectorBytes = 6, 9, 512
+	figures := strings.Fields(k.read("sys/dev/block", fmt.Sprintf("%d:%d", unix.Major(disk), unix.Minor(disk)), "stat"))
+	c.Disk, c.Written = time.Duration(numberAt(figures, busyMilliseconds))*time.Millisecond, numberAt(figures, sectorsWritten)*sectorBytes
 	return c
 }
 

@@ -20,7 +20,7 @@ func TestOnlyTheAllowedCoresAreCounted(t *testing.T) {
 }
 
 func TestTheSmallestQuotaIsCounted(t *testing.T) {
-	want := strain.Counters{Quota: time.Second / 2, Used: 3 * time.Second, Throttled: time.Second, Disk: 10 * time.Millisecond}
+	want := strain.Counters{Quota: time.Second / 2, Used: 3 * time.Second, Throttled: time.Second, Disk: 10 * time.Millisecond, Written: 7 * 512}
 	for name, files := range map[string]map[string]string{
 		"a pod around a container": {
 			"proc/self/cgroup": "0::/all/pod/box\n", "sys/fs/cgroup/all/pod/box/cpu.max": "max 100000", "sys/fs/cgroup/all/pod/cpu.max": "50000 100000",

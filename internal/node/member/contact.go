@@ -103,7 +103,7 @@ func (h *hearing) quiet(now api.Uptime) time.Duration {
 // word describes this member, and gives how long it has heard no majority by any means.
 func (m *member) word(others []fleet.MemberID) (w detect.Word, alone time.Duration) {
 	_, last, _ := m.log.Load().progress()
-	w = detect.Word{ID: m.node.id(), Leads: m.node.leads(), Stalled: m.stalled() >= detect.Slow, Mirrored: len(m.mirrors()) > 0, Last: last, Sick: m.inSickPlace()}
+	w = detect.Word{ID: m.node.id(), Leads: m.node.leads(), Stalled: m.stalled() >= detect.Slow, Mirrored: len(m.mirrors()) > 0, Last: last, Sick: m.inSickPlace() || m.standsAside()}
 	h, now := &m.node.port.hearing, api.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -129,6 +129,7 @@ func (m *member) answerPing(_ context.Context, ref peering.Ref) (detect.Word, er
 		return detect.Word{}, err
 	}
 	w, _ := m.word(m.otherVoters())
+	w.Lag = m.lagAtWorst()
 	return w, nil
 }
 

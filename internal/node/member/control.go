@@ -11,6 +11,7 @@ import (
 	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/strain"
 	"requorum/internal/durable/budget"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcdhooks"
@@ -39,6 +40,7 @@ func (m *member) controlCalls() http.Handler {
 	api.FeedMember.HandleUpload(mux, m.feed)
 	api.HandOver.Handle(mux, m.handOver)
 	api.NoteSick.Handle(mux, m.noteSick)
+	api.Warn.Handle(mux, m.takeWarning)
 	api.SendClientsAway.Handle(mux, m.sendClientsAway)
 	api.NoteDown.Handle(mux, m.noteDown)
 	api.DialKeepers.Handle(mux, m.dialKeepers)
@@ -96,6 +98,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	m.disk.describe(m.node, &s)
 	s.LeaseBound, s.WantedBound = m.node.bound.State()
 	s.Promise, s.Sync = m.log.Load().promised(), m.log.Load().syncs.soFar(api.Now()).Typical(api.Now())
+	s.CPU = strain.Percent(m.aside.cpu.Load())
 	m.node.port.pauses.describe(&s)
 	own := s.Latency
 	m.pulse.describe(&s)

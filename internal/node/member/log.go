@@ -41,8 +41,8 @@ type mirroredLog struct {
 	set     *mirrored.Set
 	saved   *notify.Notifier
 	held    heldMarks
-	// syncs times the saves that sync the volume.
-	syncs timedWaits
+	// saves times those that have entries, and syncs the volume's part in them.
+	saves, syncs timedWaits
 	// shutBy is the last entry at the start, if the CORRUPT alarm was up by then.
 	shutBy fleet.Index
 	// hard is the last that Raft gave. installing is a snapshot from the leader, which counts only with
@@ -153,6 +153,10 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 		saveEverywhere = l.set.Save
 	}
 	timed := tally.Save{Entries: len(entries), Leads: l.leads(), Began: time.Now()}
+	if len(entries) > 0 {
+		l.saves.begin()
+		defer l.saves.end()
+	}
 	err = saveEverywhere(save, func() error {
 		if len(entries) > 0 {
 			l.syncs.begin()

@@ -57,6 +57,7 @@ type member struct {
 	intake *liveintake.Port
 	disk   disk
 	pulse  pulse
+	aside  aside
 	// changing is held to change the manifest, and what follows from it. Nothing waits under it but for the volume.
 	changing sync.Mutex
 	manifest atomic.Pointer[volume.Manifest]
@@ -133,6 +134,7 @@ func (m *member) run(ctx context.Context) error {
 		go m.node.port.matcher.run(life)
 		go m.watchRoom(life)
 		go m.retimeIfIdle(life)
+		go m.stepAsideIfSlow(life)
 		go m.cancelDowngrade(life)
 		go cores.Fit(life)
 		close(m.booted)
@@ -198,6 +200,7 @@ func open(c Config) (*member, error) {
 		node: &node{barredByNotes: notes.barred()}, booted: make(chan struct{}),
 		keepers: rpc.NewLinkClient(creds, pki.Agent), replies: newReplies(),
 	}
+	m.aside.doubt = make(chan struct{}, 1)
 	m.manifest.Store(&manifest)
 	m.node.port.share.open()
 	m.others = peering.Others{Client: rpc.NewClient(creds, pki.Member), Self: m.node.identity, Membership: m.node.membership}

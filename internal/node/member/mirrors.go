@@ -27,6 +27,7 @@ func (m *member) alignMirrors(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	log.saves.long = m.aside.doubt
 	log.note = promised.Note{Path: m.Promises, Of: m.Identity}
 	log.note.Raise(fleet.PromiseOf(log.hard.Term, log.hard.Vote, log.last)) // it can acknowledge those with no save
 	log.tally = &m.intake.Tally

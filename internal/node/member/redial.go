@@ -61,6 +61,13 @@ func (l *clientListener) Accept() (net.Conn, error) {
 	return c, nil
 }
 
+func (l *clientListener) hasAny() bool {
+	for range l.conns.Range {
+		return true
+	}
+	return false
+}
+
 func (l *clientListener) from(address string) *clientConn {
 	found, _ := l.conns.Load(address)
 	c, _ := found.(*clientConn)

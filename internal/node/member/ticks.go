@@ -23,6 +23,8 @@ type ticks struct {
 	// every is a time.Duration, and stirred an api.Uptime.
 	every, stirred atomic.Int64
 	hurry          chan struct{}
+	// wakes times how late each tick is, which shows whether the process gets a core.
+	wakes timedWaits
 	// seen is used only by paceTicks.
 	seen standing
 }
@@ -34,8 +36,11 @@ func (n *node) driveTicks() {
 	t.every.Store(int64(detect.Calm{}.TickEvery()))
 	go func() {
 		for {
+			pause := beat.Until(time.Duration(t.every.Load()))
+			due := api.Now().Add(pause)
 			select {
-			case <-time.After(beat.Until(time.Duration(t.every.Load()))):
+			case <-time.After(pause):
+				t.wakes.endSince(due)
 			case <-t.hurry:
 			}
 			select {

@@ -4,11 +4,15 @@ import (
 	"sync"
 
 	"requorum/internal/core/strain"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 )
 
 // timedWaits times waits of one kind, which come one at a time.
 type timedWaits struct {
+	// long, if set, is signalled after each wait that could count as slow.
+	long chan<- struct{}
+
 	mu    sync.Mutex
 	ended strain.Waits
 	// began is when the one that is under way did, if there is one.
@@ -21,14 +25,18 @@ func (w *timedWaits) begin() {
 	w.began = api.Now()
 }
 
-// end does nothing unless a wait has begun.
-func (w *timedWaits) end() {
+func (w *timedWaits) end() { w.endSince(w.began) }
+
+// endSince counts a wait that ends now.
+func (w *timedWaits) endSince(began api.Uptime) {
+	now := api.Now()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.began != 0 {
-		w.ended.Add(w.began, api.Now())
-	}
+	w.ended.Add(min(began, now), now)
 	w.began = 0
+	if now.Sub(began) >= strain.LeastWait {
+		pace.Signal(w.long)
+	}
 }
 
 // soFar returns the waits, with the one that is under way as if it ended now.

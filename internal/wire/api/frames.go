@@ -66,6 +66,7 @@ func (r *Report) machineFields(f *fields) {
 	numberField(f, 17, &r.Strain.Withheld)
 	numberField(f, 18, &r.Strain.CPU)
 	numberField(f, 19, &r.Strain.Disk)
+	numberField(f, 20, &r.Strain.Trouble)
 }
 
 // ReportReader reads the frames of one line, in order.

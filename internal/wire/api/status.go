@@ -36,6 +36,8 @@ type Status struct {
 	Unwell []UnwellPlace `json:"unwell,omitempty"`
 	// Copies are the databases that are being copied, with the longest time left first.
 	Copies []client.Copy `json:"copies,omitempty"`
+	// Slow has the machines that work is kept away from.
+	Slow []SlowMachine `json:"slowMachines,omitempty"`
 	// Waiting counts the steps that admission holds back, by resource.
 	Waiting map[string]int `json:"waiting,omitempty"`
 

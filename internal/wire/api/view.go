@@ -52,6 +52,8 @@ type MachineView struct {
 	Room room.Machine `json:"room,omitzero"`
 	// Strain is how hard it is pressed, as last reported.
 	Strain strain.Reading `json:"strain,omitzero"`
+	// Slow says why it is judged slow, if it is.
+	Slow string `json:"slow,omitempty"`
 	// Age is that of its last report. Silent is set if it answers no direct request either.
 	Age    time.Duration `json:"age"`
 	Silent bool          `json:"silent,omitempty"`

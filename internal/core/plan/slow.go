@@ -1,0 +1,70 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"requorum/internal/core/fleet"
+)
+
+// A slow machine still does all that it is asked, so the planner only prefers the others. It gives up no cover and no spread
+// to avoid one. Leaders and clients leave it by themselves, and far sooner (core/strain/aside.go).
+
+// slowCost is one among the costs of choosing a machine.
+func (m Machine) slowCost() int {
+	if m.Pace.Slow {
+		return 1
+	}
+	return 0
+}
+
+// byPace puts the member first whose machine is not slow.
+func (p *planner) byPace(a, b fleet.Member) int {
+	return cmp.Compare(p.Machines[p.machineOf(a)].slowCost(), p.Machines[p.machineOf(b)].slowCost())
+}
+
+// offSlowMachine moves a member off a machine that has long been slow, to the emptiest one of its zone that is as well spread.
+func (t Topology) offSlowMachine(c fleet.Cluster, members spread, fit func(fleet.MachineID) bool) *Relocation {
+	for _, m := range c.Members {
+		at := t.machines[m.Machine]
+		if !at.Pace.Lasting {
+			continue
+		}
+		others := slices.DeleteFunc(slices.Clone(t.zones[at.Zone.Place()]), func(id fleet.MachineID) bool {
+			return !fit(id) || !members.staysSpread(at, t.machines[id])
+		})
+		if len(others) == 0 {
+			continue
+		}
+		load := func(id fleet.MachineID) int {
+			return t.machines[id].Volumes + t.machines[id].Room.Load() + jitter(m.Volume, id)
+		}
+		to := slices.MinFunc(others, func(a, b fleet.MachineID) int { return cmp.Or(cmp.Compare(load(a), load(b)), cmp.Compare(a, b)) })
+		return &Relocation{Volume: m.Volume, To: to.Place().Path(), Why: "its machine had long been slow"}
+	}
+	return nil
+}
+
+// willCouldBeQuicker reports whether the will rests on a machine that has long been slow, and a new one would rest on fewer.
+func (p *planner) willCouldBeQuicker() bool {
+	slowIn := func(w *fleet.Will) (slow int, lasting bool) {
+		sites := []fleet.Site{w.Voter(w.Heir.Volume).Site}
+		for _, s := range w.Standbys {
+			sites = append(sites, s.Site)
+		}
+		for _, site := range sites {
+			slow, lasting = slow+p.Machines[site.Machine].slowCost(), lasting || p.Machines[site.Machine].Pace.Lasting
+		}
+		return slow, lasting
+	}
+	slow, lasting := slowIn(p.next.Will)
+	if !lasting {
+		return false
+	}
+	next := p.draft(func(m fleet.Member) (fleet.Tenure, fleet.Starts) { return p.next.Will.Voter(m.Volume).Tenure, 0 })
+	if next == nil {
+		return false
+	}
+	fewer, _ := slowIn(next)
+	return fewer < slow
+}

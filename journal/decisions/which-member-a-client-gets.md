@@ -54,7 +54,9 @@ One cluster had a core for each member, and its gateway had no zone. The first t
 | The machine with the most of 3,000 clients dies: no write for | 5.0 s | 1.4 s | |
 | All of them hear events again after | 6.9 s | 3.3 s | |
 
-The events show no gain, and were near all that was offered. A few busy connections still share one member, and so do all the clients of a gateway that has only one member in its own zone.
+The events show no gain, and were near all that was offered. All the clients of a gateway that has only one member in its own zone still share that member.
+
+A count does not show four connections that list 50 MB each. Stock etcd's client would send those to all three members, and answered twice as many. The member could say that it is busy, but an older gateway would take a new word in its news for the address of a dead peer. The gateway already sees how many bytes each connection is sent, and that also tells it which clients to move. So it invites the heavy ones to dial again, which ends no call. Small reads and writes never set that off, since spreading them costs more CPU for each call than it is worth to a few clients.
 
 ## Moving leaders toward their clients
 

@@ -24,12 +24,16 @@ type link struct {
 	// answered is when the member last sent anything, as the time since opened.
 	answered atomic.Int64
 	onAnswer func()
+	// sent counts the member's bytes since the link was last weighed. The pool's lock guards invited.
+	sent    atomic.Int64
+	invited bool
 }
 
 func (l *link) Read(p []byte) (int, error) {
 	n, err := l.Conn.Read(p)
 	if n > 0 {
 		l.answered.Store(int64(time.Since(l.opened)))
+		l.sent.Add(int64(n))
 		if !l.to.answering.Load() {
 			l.to.answering.Store(true)
 		}

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -52,10 +51,13 @@ type pool struct {
 	waryUntil time.Duration
 	// begun is set once a client could have been given a member, and settled choiceWait later.
 	begun, settled bool
+	// spreadAfter is when heavy connections may next be invited to other members.
+	spreadAfter time.Duration
 }
 
 type backend struct {
 	word
+	weights
 	rank  rank
 	leads bool
 	// down has the peers that it takes for dead, by their peer addresses. condemned is set while another says that of it.
@@ -179,6 +181,7 @@ func (p *pool) advance() {
 	p.ticked = time.Now()
 	p.judge()
 	p.bringBack()
+	p.spreadHeavy()
 }
 
 // judge needs mu.
@@ -224,7 +227,7 @@ func (p *pool) disconnect(b *backend) {
 	}
 }
 
-// pick returns one of the best members at random, and the life of its connections, or else a channel to wait on.
+// pick returns one of the best members, and the life of its connections, or else a channel to wait on.
 func (p *pool) pick() (address string, _ *backend, _ context.Context, woken <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -236,7 +239,7 @@ func (p *pool) pick() (address string, _ *backend, _ context.Context, woken <-ch
 	if len(best) == 0 || unheard && !p.settled {
 		return "", nil, nil, p.woken
 	}
-	chosen := best[rand.IntN(len(best))]
+	chosen := p.choose(best)
 	b := p.backends[chosen]
 	if b.connections == nil {
 		b.connections, b.cut = context.WithCancelCause(p.life)
@@ -271,7 +274,10 @@ func (p *pool) serve(c client) {
 			if len(c.read) > 0 {
 				_, _ = member.Write(c.read) // the next write fails too
 			}
-			(&link{Conn: member, to: b, opened: time.Now(), onAnswer: c.answered}).carry(life, greeting)
+			l := &link{Conn: member, to: b, opened: time.Now(), onAnswer: c.answered}
+			unweigh := p.weigh(l)
+			l.carry(life, greeting)
+			unweigh()
 			forget()
 			c.read = greeting.unanswered()
 			if c.read == nil || life.Err() == nil {

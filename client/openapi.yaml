@@ -172,6 +172,7 @@ components:
         watchProgress: {type: string, examples: [5s]}
         logLevel: {type: string, enum: [debug, info, warn, error]}
         limits: {$ref: "#/components/schemas/Limits"}
+        clientCA: {type: string, description: "The PEM certificates of the tenant's own authorities, whose clients the cluster admits too."}
     Limits:
       type: object
       description: What the cluster's clients may take. A field that is left out takes its default.

@@ -21,6 +21,8 @@ type Spec struct {
 	WatchProgress string `json:"watchProgress,omitempty"`
 	LogLevel      string `json:"logLevel,omitempty"`
 	Limits        Limits `json:"limits,omitzero"`
+	// ClientCA has the PEM certificates of the tenant's own authorities, whose clients the cluster admits too.
+	ClientCA string `json:"clientCA,omitempty"`
 }
 
 // Limits bound what a cluster's clients may take. A zero field means the default.

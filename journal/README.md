@@ -117,6 +117,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [No clock decides a read](decisions/no-clock-decides-a-read.md). Why that proof was dropped.
 - [Reads with no commit](decisions/polls.md). Reads that need no commit, and a faster form that was unsafe.
 - [Asking only the quickest voters](decisions/asking-only-the-quickest.md). Fewer syncs for a read, and what spreading the clients costs.
+- [A tenant's own authority](decisions/a-tenants-own-authority.md). Admitting its certificates, while they can name no part of the fleet.
 - [The write p99 under load](decisions/gate-tail.md). Where the write p99 came from.
 - [Proposing a lost write again](decisions/proposing-again.md). Saving the writes that a dead leader took.
 - [The cost of a quiet member](decisions/quiet-members.md). What an idle member costs.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/ownca"
 	"requorum/internal/wire/fleetfile"
 )
 
@@ -39,8 +40,10 @@ func anySpec(r *rand.Rand) fleet.Spec {
 
 func TestApplyReadsWhateverExportPrints(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
-	for range 1000 {
+	one, other := ownca.New(t, "one").PEM(), ownca.New(t, "other").PEM()
+	for i := range 1000 {
 		spec := anySpec(r)
+		spec.ClientCA = fleet.ClientCA([]string{"", one, one + other}[i%3])
 		text, err := exportedFleet{true, fleet.MirrorAll, "1s", []exportedCluster{{spec.Name, fleetfile.Written(spec)}}}.text()
 		require.NoError(t, err)
 		file, _, err := fleetfile.ParseChange("the export", text)

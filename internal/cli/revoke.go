@@ -96,12 +96,12 @@ func tenantKeyIn(path string) (none pki.Identity, _ error) {
 	// The file may have the key or the authority too, in any order.
 	for block, rest := pem.Decode([]byte(strings.TrimPrefix(string(text), "\ufeff"))); block != nil; block, rest = pem.Decode(rest) {
 		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
-			if id, _ := pki.IdentityOf(cert); id.Role == pki.Tenant {
+			if id, _ := pki.IdentityOf(cert); id.Role == pki.Tenant || pki.IsTenantsOwn(cert) && !cert.IsCA {
 				return pki.KeyOf(cert.RawSubjectPublicKeyInfo), nil
 			}
 		}
 	}
-	return none, fleet.Refuse(fleet.Invalid, "%s holds no certificate of a cluster's client, as `requorum env` writes one", path)
+	return none, fleet.Refuse(fleet.Invalid, "%s holds no certificate of a cluster's client, from `requorum env` or from the tenant's own authority", path)
 }
 
 // doubtAbout warns of a name that may be a slip. Credentials are issued offline, so nothing proves that nobody has it.

@@ -146,7 +146,7 @@ func adopt(c *fleet.Cluster, spec fleet.Spec) (changed bool, err error) {
 	}
 	changed = len(changes(c.Spec, spec)) > 0
 	c.Spec.Members, c.Spec.Priority, c.Spec.Tuning, c.Spec.Mirror = spec.Members, spec.Priority, spec.Tuning, spec.Mirror
-	c.Spec.Retention, c.Spec.Labels, c.Spec.Limits = spec.Retention, spec.Labels, spec.Limits
+	c.Spec.Retention, c.Spec.Labels, c.Spec.Limits, c.Spec.ClientCA = spec.Retention, spec.Labels, spec.Limits, spec.ClientCA
 	return changed, nil
 }
 
@@ -200,7 +200,11 @@ func checkSpec(spec, had fleet.Spec) error {
 	if err := fleetfile.CheckLimits(spec, had); err != nil {
 		return fleet.Refuse(fleet.Invalid, "%q is out of range: %s", spec.Name, err.Detail)
 	}
-	switch {
+	switch authorities, err := pki.ReadClientCA(string(spec.ClientCA)); {
+	case err != nil:
+		return fleet.Refuse(fleet.Invalid, "the clientCA of %q can't be used: %v", spec.Name, err)
+	case authorities.Text() != spec.ClientCA:
+		return fleet.Refuse(fleet.Invalid, "the clientCA of %q must have nothing but its certificates, each once", spec.Name)
 	case spec.Members != 3 && spec.Members != 5:
 		return fleet.Refuse(fleet.Invalid, "%q asks for %d members, and a cluster has 3 or 5", spec.Name, spec.Members)
 	case spec.Tuning.LogLevel != "" && !slices.Contains(fleet.LogLevels, spec.Tuning.LogLevel):
@@ -212,8 +216,8 @@ func checkSpec(spec, had fleet.Spec) error {
 // checkVersion refuses what a member of the fleet's oldest release could not obey.
 func checkVersion(v fleet.Version, specs ...fleet.Spec) error {
 	for _, spec := range specs {
-		if spec.Limits != (fleet.Limits{}) && v < fleet.Version02 {
-			return fleet.Refuse(fleet.Invalid, "%q has limits, which release 0.1 can't obey. Run `requorum upgrade finish` first", spec.Name)
+		if (spec.Limits != (fleet.Limits{}) || spec.ClientCA != "") && v < fleet.Version02 {
+			return fleet.Refuse(fleet.Invalid, "%q has limits or a clientCA, which release 0.1 can't obey. Run `requorum upgrade finish` first", spec.Name)
 		}
 	}
 	return nil

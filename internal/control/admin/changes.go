@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
 )
 
 const labelsField = "labels"
@@ -34,6 +36,7 @@ func changes(was, is fleet.Spec) (all []api.FieldChange) {
 	field("limits.bytesPerSecond", quota(was.Limits.BytesPerSecond), quota(is.Limits.BytesPerSecond))
 	field("limits.connections", count(was.Limits.Connections), count(is.Limits.Connections))
 	field("limits.watches", count(was.Limits.Watches), count(is.Limits.Watches))
+	field("clientCA", clientCA(was.ClientCA), clientCA(is.ClientCA))
 	field("mirror", cmp.Or(was.Mirror, "the fleet's"), cmp.Or(is.Mirror, "the fleet's"))
 	return all
 }
@@ -75,6 +78,21 @@ func (q quota) String() string {
 		return "the default"
 	}
 	return humanize.IBytes(uint64(q))
+}
+
+// clientCA is shown by its authorities' names, and the start of its sum, since a new authority often has the old one's name.
+type clientCA fleet.ClientCA
+
+func (ca clientCA) String() string {
+	if ca == "" {
+		return "none"
+	}
+	authorities, _ := pki.ReadClientCA(string(ca)) // checkSpec refuses one that can't be read
+	var names []string
+	for _, cert := range authorities {
+		names = append(names, fmt.Sprintf("%.80q", cert.Subject))
+	}
+	return fmt.Sprintf("%s (%.8s)", strings.Join(names, " and "), fleet.ClientCA(ca).Sum())
 }
 
 type count int64

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/ownca"
 )
 
 func TestLimitsMustBeInRangeAndWaitForTheFleetsVersion(t *testing.T) {
@@ -16,4 +17,12 @@ func TestLimitsMustBeInRangeAndWaitForTheFleetsVersion(t *testing.T) {
 	require.NoError(t, checkVersion(fleet.Version02, spec))
 	spec.Limits.Watches = -1
 	require.ErrorContains(t, checkSpec(spec, fleet.Spec{}), "limits.watches must be from 1 to")
+}
+
+func TestAClientCAMustBeReadableAndWaitsForTheFleetsVersion(t *testing.T) {
+	spec := fleet.Spec{Name: "c", Members: 3, ClientCA: fleet.ClientCA(ownca.New(t, "own").PEM())}
+	require.NoError(t, checkSpec(spec, fleet.Spec{}))
+	require.ErrorContains(t, checkVersion(fleet.Version01, spec), "upgrade finish")
+	spec.ClientCA = spec.ClientCA[:100]
+	require.ErrorContains(t, checkSpec(spec, fleet.Spec{}), "cut short")
 }

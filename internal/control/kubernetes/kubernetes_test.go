@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"encoding/json"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/lab/ownca"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/api"
 )
@@ -146,6 +148,12 @@ func TestASpecHasAFleetFilesTuningAndItsLimits(t *testing.T) {
 	spec, err = read(`{"limits": {"writesPerSecond": 1, "bytesPerSecond": "2Mi", "connections": 3, "watches": 4}}`)
 	require.NoError(t, err)
 	require.Equal(t, fleet.Limits{WritesPerSecond: 1, BytesPerSecond: 2 << 20, Connections: 3, Watches: 4}, spec.Limits)
+	own := ownca.New(t, "own").PEM()
+	spec, err = read(`{"clientCA": ` + strconv.Quote("# ours\n"+own) + `}`)
+	require.NoError(t, err)
+	require.EqualValues(t, own, spec.ClientCA)
+	_, err = read(`{"clientCA": "ca.pem"}`)
+	require.ErrorContains(t, err, "clientCA can't be used")
 	for field, value := range map[string]string{"quota": "129Gi", "compaction": "0s", "maxRequest": "1Ki", "watchProgress": "2h"} {
 		_, err := read(`{"` + field + `": "` + value + `"}`)
 		require.ErrorContains(t, err, field+" must be from")

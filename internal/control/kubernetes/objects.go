@@ -21,6 +21,7 @@ import (
 	"sigs.k8s.io/controller-runtime/pkg/client"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/wire/pki"
 )
 
 const (
@@ -53,6 +54,7 @@ type ClusterSpec struct {
 	Retention      string             `json:"retention,omitempty"`
 	LogLevel       string             `json:"logLevel,omitempty"`
 	Limits         LimitsSpec         `json:"limits,omitzero"`
+	ClientCA       string             `json:"clientCA,omitempty"`
 	Layout         []string           `json:"layout,omitempty"`
 	Mirror         string             `json:"mirror,omitempty"`
 	DeletionPolicy string             `json:"deletionPolicy,omitempty"`
@@ -91,6 +93,7 @@ func (c *EtcdCluster) fleetSpec(name fleet.ClusterName) (fleet.Spec, error) {
 	s.Tuning.TxnOps, s.Tuning.LogLevel = c.Spec.MaxTxnOps, c.Spec.LogLevel
 	s.Limits = fleet.Limits{WritesPerSecond: c.Spec.Limits.WritesPerSecond, Connections: c.Spec.Limits.Connections, Watches: c.Spec.Limits.Watches}
 	err := cmp.Or(
+		readClientCA(&s.ClientCA, c.Spec.ClientCA),
 		readSize(&s.Limits.BytesPerSecond, "limits.bytesPerSecond", c.Spec.Limits.BytesPerSecond, "1Ki", "10Gi"),
 		readSize(&s.Tuning.QuotaBytes, "quota", c.Spec.Quota, "1Mi", "128Gi"), readSize(&s.Tuning.RequestBytes, "maxRequest", c.Spec.MaxRequest, "64Ki", "10Mi"),
 		readTime(&s.Tuning.Compaction, "compaction", c.Spec.Compaction, time.Second, 8760*time.Hour),
@@ -98,6 +101,15 @@ func (c *EtcdCluster) fleetSpec(name fleet.ClusterName) (fleet.Spec, error) {
 		readTime(&s.Tuning.WatchProgress, "watchProgress", c.Spec.WatchProgress, 100*time.Millisecond, time.Hour),
 	)
 	return s, err
+}
+
+func readClientCA(into *fleet.ClientCA, text string) error {
+	authorities, err := pki.ReadClientCA(text)
+	if err != nil {
+		return fleet.Refuse(fleet.Invalid, "clientCA can't be used: %v", err)
+	}
+	*into = authorities.Text()
+	return nil
 }
 
 func readSize(into *int64, field string, q *resource.Quantity, least, most string) error {

@@ -52,8 +52,8 @@ func (o *Operator) execute(ctx context.Context, s *plan.Step, r *reconcile.Recor
 		_, err = api.RaiseAlarm.Call(ctx, o.Members, member, *s.RaiseAlarm)
 	case s.Defragment != nil:
 		_, err = api.Defragment.Call(ctx, o.Members, member, *s.Defragment)
-	case s.Limit != nil:
-		_, err = api.Limit.Call(ctx, o.Members, member, *s.Limit)
+	case s.Admit != nil:
+		_, err = api.Admit.Call(ctx, o.Members, member, *s.Admit)
 	case s.StoreLastWrites != nil:
 		err = o.storeLastWrites(ctx, r.Cluster, agent, *s.StoreLastWrites)
 	case s.ClearAlarm != nil:

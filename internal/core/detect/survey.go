@@ -47,7 +47,7 @@ type Survey struct {
 	// Barred is set if a voter answers no client because the copies differ.
 	Barred bool
 	// Ailing is set if the leader is slow, or a voter is sick, lags or has restarted unseen, or the record disagrees with the alarm
-	// or with the voters' limits or their bound on leases, or the cluster is full and could be given room.
+	// or with the voters' limits, their clientCA or their bound on leases, or the cluster is full and could be given room.
 	Ailing bool
 	// Pressing is set if the cluster takes writes, and its clients wait for the operator all the same: its leader is slow
 	// or in a place that is not well, or a majority or a keeper is in a sick one.
@@ -235,6 +235,6 @@ func (s *Survey) countMember(c *fleet.Cluster, m *fleet.Member, hint *message.Vo
 		s.Hung++
 	}
 	s.Barred = s.Barred || hint.Barred
-	s.Ailing = s.Ailing || hint.Limits != c.Spec.Limits
+	s.Ailing = s.Ailing || hint.Limits != c.Spec.Limits || hint.ClientCA != c.Spec.ClientCA.Sum()
 	s.Mistuned = s.Mistuned || hint.Tuning != c.Spec.Tuning || hint.Bloated
 }

@@ -12,9 +12,10 @@ type Spec struct {
 	Priority int         `json:"priority,omitempty"`
 	Labels   Labels      `json:"labels,omitempty"`
 	// Layout has a zone, rack or machine for each first member.
-	Layout []string `json:"layout,omitempty"`
-	Tuning Tuning   `json:"tuning,omitzero"`
-	Limits Limits   `json:"limits,omitzero"`
+	Layout   []string `json:"layout,omitempty"`
+	Tuning   Tuning   `json:"tuning,omitzero"`
+	Limits   Limits   `json:"limits,omitzero"`
+	ClientCA ClientCA `json:"clientCA,omitempty"`
 	// Mirror, if set, replaces the fleet's policy.
 	Mirror MirrorPolicy `json:"mirror,omitempty"`
 	// Retention, if set, is how far back it can be restored, in place of the fleet's count of backups.

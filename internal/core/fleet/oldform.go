@@ -37,9 +37,9 @@ func (c Cluster) oldForm() Cluster {
 	for i := range c.Outages {
 		c.Outages[i].StartUnknown = false
 	}
-	c.Spec.Limits = Limits{} // none are accepted until the version is raised
-	c.Will = nil             // none is made until the version is raised
-	c.Partial = nil          // no such deletion is accepted until the version is raised
+	c.Spec.Limits, c.Spec.ClientCA = Limits{}, "" // neither is accepted until the version is raised
+	c.Will = nil                                  // none is made until the version is raised
+	c.Partial = nil                               // no such deletion is accepted until the version is raised
 	if c.Provisional != nil {
 		c.Provisional = &Provisional{Before: c.Provisional.Before, Sources: slices.Clone(c.Provisional.Sources)}
 		for i, t := range c.Provisional.Sources {

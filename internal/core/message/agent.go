@@ -109,10 +109,11 @@ type Permit struct {
 	Identity fleet.Identity `json:"identity"`
 	Starts   fleet.Starts   `json:"starts"`
 	// Floor is merged with the agent's own.
-	Floor    fleet.Floor  `json:"floor"`
-	Promised Promised     `json:"promised,omitzero"`
-	Tuning   fleet.Tuning `json:"tuning,omitzero"`
-	Limits   fleet.Limits `json:"limits,omitzero"`
+	Floor    fleet.Floor    `json:"floor"`
+	Promised Promised       `json:"promised,omitzero"`
+	Tuning   fleet.Tuning   `json:"tuning,omitzero"`
+	Limits   fleet.Limits   `json:"limits,omitzero"`
+	ClientCA fleet.ClientCA `json:"clientCA,omitempty"`
 	// Mirrors are merged with the agent's own and the manifest's.
 	Mirrors fleet.MirrorNotes `json:"mirrors,omitzero"`
 	// Unopened spares a request for a lease that would be refused.

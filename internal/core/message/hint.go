@@ -62,11 +62,12 @@ type VolumeHint struct {
 	Latency time.Duration `json:"latency,omitempty"`
 	Lagging bool          `json:"lagging,omitempty"`
 	Tuning  fleet.Tuning  `json:"tuning,omitzero"`
-	// Clients, Limits, CertificateEnds and LeaseBound are as in MemberState.
-	Clients         headroom.Level `json:"clients,omitzero"`
-	Limits          fleet.Limits   `json:"limits,omitzero"`
-	CertificateEnds Stamp          `json:"certificateEnds,omitzero"`
-	LeaseBound      time.Duration  `json:"leaseBound,omitzero"`
+	// Clients, Limits, ClientCA, CertificateEnds and LeaseBound are as in MemberState.
+	Clients         headroom.Level    `json:"clients,omitzero"`
+	Limits          fleet.Limits      `json:"limits,omitzero"`
+	ClientCA        fleet.ClientCASum `json:"clientCA,omitempty"`
+	CertificateEnds Stamp             `json:"certificateEnds,omitzero"`
+	LeaseBound      time.Duration     `json:"leaseBound,omitzero"`
 }
 
 // Identity is whose data the volume holds.

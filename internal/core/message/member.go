@@ -51,8 +51,9 @@ type MemberState struct {
 	Quiet time.Duration `json:"quiet,omitempty"`
 	// Calls counts the tenant's calls that it has yet to answer.
 	Calls int `json:"calls,omitempty"`
-	// Limits are those that it holds its clients to.
-	Limits fleet.Limits `json:"limits,omitzero"`
+	// Limits are those that it holds its clients to, and ClientCA has the tenant's authorities whose clients it admits.
+	Limits   fleet.Limits   `json:"limits,omitzero"`
+	ClientCA fleet.ClientCA `json:"clientCA,omitempty"`
 	// Clients is how they have lately fared.
 	Clients headroom.Level `json:"clients,omitzero"`
 	// Frozen is set from a freeze until it is carried into another generation.
@@ -110,10 +111,11 @@ type ProposeRequest struct {
 	Proposal fleet.Proposal `json:"proposal"`
 }
 
-// LimitRequest gives a member its cluster's limits.
-type LimitRequest struct {
+// AdmitRequest gives a member its cluster's limits, and its tenant's own authorities.
+type AdmitRequest struct {
 	Identity fleet.Identity `json:"identity"`
 	Limits   fleet.Limits   `json:"limits"`
+	ClientCA fleet.ClientCA `json:"clientCA,omitempty"`
 }
 
 // HandOverRequest names the leader and its successor.

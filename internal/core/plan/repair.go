@@ -41,7 +41,7 @@ func (p *planner) withQuorum(quorum message.MemberState) {
 	p.giveSeat()
 	p.changeMembership(quorum, class)
 	p.renewLeases(class)
-	p.tellLimits(class)
+	p.tellWhomToAdmit(class)
 	p.out.Verdict = Repair
 	if p.next.Settled() {
 		for _, m := range p.members(func(m fleet.Member) bool { return m.Unwanted != "" }) {

@@ -94,9 +94,9 @@ type Step struct {
 	CompareOld *CompareOldRequest
 	// RaiseAlarm and ClearAlarm are about etcd's CORRUPT alarm, and go to the member on Volume.
 	RaiseAlarm, ClearAlarm *fleet.Identity
-	// Defragment and Limit go there too.
+	// Defragment and Admit go there too.
 	Defragment *fleet.Identity
-	Limit      *message.LimitRequest
+	Admit      *message.AdmitRequest
 	// StoreLastWrites names a deleted cluster's sealed volume. The operator notes on the record that it is done.
 	StoreLastWrites *fleet.Identity
 	// Propose and HandOver go to the member on Volume, which leads.
@@ -147,8 +147,8 @@ func (s Step) Kind() string {
 		return "clear-alarm"
 	case s.Defragment != nil:
 		return "defragment"
-	case s.Limit != nil:
-		return "limit"
+	case s.Admit != nil:
+		return "tell whom to admit"
 	case s.StoreLastWrites != nil:
 		return "store the last writes of"
 	case s.Compare != nil:

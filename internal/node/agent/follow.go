@@ -82,7 +82,7 @@ func (a *agent) hear(s *slot, p *process, state message.MemberState) {
 	p.late = p.overdue()
 	p.state, p.heard = state, time.Now()
 	if state.Booted && s.proc == p && s.watch != nil { // an operator may have changed them, and a restart must keep that
-		s.watch.Limits = state.Limits
+		s.watch.Limits, s.watch.ClientCA = state.Limits, state.ClientCA
 	}
 	if p.stateChanged != nil {
 		close(p.stateChanged)

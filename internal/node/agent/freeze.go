@@ -143,7 +143,7 @@ func (a *agent) become(s *slot, p *process, id fleet.Identity) {
 	}
 	p.identity.Store(&id)
 	p.frozen, p.pushed, p.state.Leased, p.state.Alarm = false, 0, false, false
-	p.watch = &message.Permit{Identity: id, Starts: p.Starts, Tuning: p.Tuning, Limits: p.Limits}
+	p.watch = &message.Permit{Identity: id, Starts: p.Starts, Tuning: p.Tuning, Limits: p.state.Limits, ClientCA: p.state.ClientCA}
 	if s.proc == p && a.seals.through(refOf(id)) < id.Generation() {
 		s.watch = p.watch
 	}

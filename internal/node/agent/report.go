@@ -72,7 +72,7 @@ func (a *agent) hint(s *slot) api.VolumeHint {
 		if time.Since(p.heard) < silentAfter {
 			h.Serving, h.Leads, h.NoSpace = p.state.Serving(id.Member) && !h.Frozen, p.state.Leader == id.Member, p.state.NoSpace
 			h.Tight, h.Bloated, h.LeaseBound = p.state.Tight, p.state.Bloated, p.state.LeaseBound
-			h.CertificateEnds, h.Limits, h.Clients = p.state.CertificateEnds, p.state.Limits, p.state.Clients
+			h.CertificateEnds, h.Limits, h.Clients, h.ClientCA = p.state.CertificateEnds, p.state.Limits, p.state.Clients, p.state.ClientCA.Sum()
 			h.Alarm, h.Stalled = p.state.Alarm, stalled(p.state.Mirrors)
 			h.Starting = h.Stalled && !p.state.Booted
 			h.OutOfMirror = message.OutOfMirror(p.state.Membership, p.state.Mirrors)

@@ -80,7 +80,7 @@ func (a *agent) start(s *slot, permit message.Permit) (*process, error) {
 	m = Started(m, permit, noted)
 	config := member.Config{
 		Volume: s.dir, Identity: permit.Identity, Starts: m.Starts, Address: v.address, Stable: v.stable,
-		Machine: a.machine, Tuning: permit.Tuning.Fresh(), Limits: permit.Limits, Promises: a.promisePath(s.id),
+		Machine: a.machine, Tuning: permit.Tuning.Fresh(), Limits: permit.Limits, ClientCA: permit.ClientCA, Promises: a.promisePath(s.id),
 		Mirrored: permit.Floor.Merge(a.floors.member(permit.Identity)).Commit.Index, Revoked: strings.Join(a.unsavedRevoked(), "\n"),
 	}
 	if config.Credentials, err = a.memberCredentials(a.life, s.id, false); err == nil {
@@ -185,7 +185,7 @@ func (a *agent) noteFault(s *slot, permit message.Permit, err error) {
 func (a *agent) supervise(s *slot, p *process, spared bool) {
 	id := p.Identity()
 	a.locked(func() {
-		p.watch = &message.Permit{Identity: id, Starts: p.Starts, Tuning: p.Tuning, Limits: p.Limits}
+		p.watch = &message.Permit{Identity: id, Starts: p.Starts, Tuning: p.Tuning, Limits: p.Limits, ClientCA: p.ClientCA}
 		s.proc, s.watch = p, p.watch
 		s.renewTenure()
 	})

@@ -33,7 +33,6 @@ import (
 	"requorum/internal/node/liveintake"
 	"requorum/internal/node/member/logins"
 	"requorum/internal/node/pace"
-	"requorum/internal/wire/pki"
 )
 
 const (
@@ -93,10 +92,7 @@ func (m *member) openClientPort(ctx context.Context, l net.Listener) (*clientSer
 	s.listener = &clientListener{Listener: m.intake.Listen(l, max(1, int(min(files.Cur, math.MaxInt32))-reservedFiles)), leaving: s.leaving}
 	s.closed, s.markClosed = context.WithCancel(ctx)
 	web, inside := jsonapi.NewHandoff(l.Addr()), jsonapi.NewHandoff(l.Addr())
-	config := m.admit(pki.Tenant)
-	m.creds.AdmitFormerClients(config, m.Identity.Volume.Cluster())
-	config.NextProtos = []string{"h2", "http/1.1"}
-	s.direct = m.newGRPCServer(s.listener, clientPort{credentials.NewTLS(config), config, web, &m.ending, m.intake})
+	s.direct = m.newGRPCServer(s.listener, clientPort{credentials.NewTLS(nil), &m.clientCA, web, &m.ending, m.intake})
 	s.inner = m.newGRPCServer(s.listener, insidePort{insecure.NewCredentials()})
 	s.web = &http.Server{ReadHeaderTimeout: headerTimeout, ConnState: noteIdle, HTTP2: liveintake.HTTP2(int(min(m.node.Cfg.MaxConcurrentStreams, math.MaxInt32)))}
 	failed := make(chan error, 3)
@@ -194,7 +190,7 @@ func (l *clientListener) intakeOf(address string) *liveintake.Conn {
 // slower than gRPC's own transport. That is needed only for a client that offers HTTP/1.1 too.
 type clientPort struct {
 	credentials.TransportCredentials
-	config *tls.Config
+	ca     *clientCA
 	web    *jsonapi.Handoff
 	ending *endingCertificate
 	intake *liveintake.Port
@@ -207,7 +203,7 @@ func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 	onlyGRPC := false
 	conn := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		onlyGRPC = slices.Contains(hello.SupportedProtos, "h2") && !slices.Contains(hello.SupportedProtos, "http/1.1")
-		return p.config, nil
+		return p.ca.current.Load().config, nil
 	}})
 	if err := raw.(*clientConn).intake.Handshake(headerTimeout, conn.Handshake); err != nil {
 		if len(conn.ConnectionState().PeerCertificates) > 0 {
@@ -215,7 +211,10 @@ func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 		}
 		return nil, nil, err
 	}
-	raw.(*clientConn).certificate.Store(conn.ConnectionState().PeerCertificates[0])
+	raw.(*clientConn).certify(conn.ConnectionState())
+	if err := p.ca.check(raw.(*clientConn)); err != nil { // it may have changed during the handshake
+		return nil, nil, err
+	}
 	p.ending.watch(raw.(*clientConn))
 	if onlyGRPC {
 		frames := &framedConn{Conn: conn}

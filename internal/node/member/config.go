@@ -31,8 +31,9 @@ type Config struct {
 	// Promises is the file, off the volume, in which it notes its last promise.
 	Promises string
 	Tuning   fleet.Tuning
-	// Limits are its first. An operator may give it others while it runs.
-	Limits fleet.Limits
+	// Limits and ClientCA are its first. An operator may give it others while it runs.
+	Limits   fleet.Limits
+	ClientCA fleet.ClientCA
 	// Mirrored is the entry of its floor, which each of its mirrors has held.
 	Mirrored fleet.Index
 	// Revoked are those that its agent could not add to the file in Credentials, one to a line.
@@ -44,6 +45,9 @@ const mirroredVariable, revokedVariable = "REQUORUM_MEMBER_MIRRORED", "REQUORUM_
 
 // maxRevokedBytes is within Linux's limit for one variable. A longer list reaches a member with its agent's next lease.
 const maxRevokedBytes = 64 << 10
+
+// clientCAVariable keeps several kilobytes out of the command line, which people read.
+const clientCAVariable = "REQUORUM_CLIENT_CA"
 
 // Args returns the arguments of the member's process, after the name of the binary.
 func (c Config) Args() []string {
@@ -72,14 +76,17 @@ func (c Config) Env() []string {
 		revoked = ""
 	}
 	// The Go runtime sizes itself before main runs. The member takes more cores when it needs them.
-	return []string{"GOMAXPROCS=1", mirroredVariable + "=" + strconv.FormatUint(uint64(c.Mirrored), 10), revokedVariable + "=" + revoked}
+	return []string{
+		"GOMAXPROCS=1", mirroredVariable + "=" + strconv.FormatUint(uint64(c.Mirrored), 10), revokedVariable + "=" + revoked,
+		clientCAVariable + "=" + string(c.ClientCA),
+	}
 }
 
 // Bind declares the flags that Args writes, and reads what Env does.
 func (c *Config) Bind(f *pflag.FlagSet) {
 	mirrored, _ := strconv.ParseUint(os.Getenv(mirroredVariable), 10, 64) // it is unset if there is none
 	c.Mirrored = fleet.Index(mirrored)
-	c.Revoked = os.Getenv(revokedVariable)
+	c.Revoked, c.ClientCA = os.Getenv(revokedVariable), fleet.ClientCA(os.Getenv(clientCAVariable))
 	f.StringVar(&c.Volume, "volume", "", "the volume's directory")
 	f.StringVar((*string)(&c.Identity.UID), "uid", "", "the cluster's UID")
 	f.StringVar((*string)(&c.Identity.Volume), "name", "", "the volume's ID")

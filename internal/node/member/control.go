@@ -57,7 +57,7 @@ func (m *member) controlCalls() http.Handler {
 	api.RejoinMember.Handle(mux, m.rejoin)
 	api.NoteArchived.Handle(mux, m.noteArchived)
 	api.Defragment.Handle(mux, m.defragment)
-	api.Limit.Handle(mux, m.takeLimits)
+	api.Admit.Handle(mux, m.takeAdmission)
 	mux.Handle("GET /metrics", metricsHandler())
 	api.Hash.Handle(mux, m.hash)
 	api.SumRows.Handle(mux, m.sumRows)
@@ -107,7 +107,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	}
 	s.Toiling, s.Uncompared = m.pulse.toils(m.node), !m.node.compared.Load()
 	s.Rejoined, s.Calls = m.node.rejoined.Load(), int(m.calls.Load())+m.intake.Waiting()
-	s.Limits, s.Clients = m.node.limiter.Limits(), m.intake.Level()
+	s.Limits, s.Clients, s.ClientCA = m.node.limiter.Limits(), m.intake.Level(), m.clientCA.current.Load().text
 	m.latency.Store(int64(own))
 	if s.Floor.Commit.Term.Generation() != id.Generation() {
 		s.Floor = fleet.Floor{}
@@ -144,13 +144,13 @@ func (m *member) look(ctx context.Context, req api.LookRequest) (message.MemberS
 	return m.stateOf(req.Identity)
 }
 
-func (m *member) takeLimits(_ context.Context, req message.LimitRequest) (none rpc.None, _ error) {
+func (m *member) takeAdmission(_ context.Context, req message.AdmitRequest) (none rpc.None, _ error) {
 	if err := m.expect(req.Identity); err != nil {
 		return none, err
 	}
 	m.node.limiter.Set(req.Limits)
-	m.gate.Wake() // so that its agent hears at once
-	return none, nil
+	defer m.gate.Wake() // so that its agent hears at once
+	return none, m.trustClients(req.ClientCA)
 }
 
 func (m *member) follow(ctx context.Context, id fleet.Identity, w http.ResponseWriter) error {

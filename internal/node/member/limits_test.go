@@ -18,7 +18,7 @@ import (
 )
 
 func (p *process) limit(l fleet.Limits) {
-	_, err := api.Limit.Call(p.c.context(), p.c.operator, p.Address.Control, message.LimitRequest{Identity: p.Identity, Limits: l})
+	_, err := api.Admit.Call(p.c.context(), p.c.operator, p.Address.Control, message.AdmitRequest{Identity: p.Identity, Limits: l})
 	require.NoError(p.c.t, err)
 	require.Equal(p.c.t, l, p.state().Limits)
 }

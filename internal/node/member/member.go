@@ -68,6 +68,7 @@ type member struct {
 	peerConns connections
 	clients   atomic.Pointer[clientServers]
 	ending    endingCertificate
+	clientCA  clientCA
 	// latency is the last that it reported, but for the wait for a long entry.
 	latency atomic.Int64
 	// calls counts the tenant's that are under way.
@@ -206,7 +207,7 @@ func open(c Config) (*member, error) {
 	m.others = peering.Others{Client: rpc.NewClient(creds, pki.Member), Self: m.node.identity, Membership: m.node.membership}
 	m.node.self.Store(&c.Identity)
 	m.node.limiter = liveintake.NewLimiter(c.Limits)
-	return m, nil
+	return m, m.trustClients(c.ClientCA)
 }
 
 // boot starts etcd, and returns when it has its log's membership and, as a sole voter, leads.

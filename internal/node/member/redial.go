@@ -91,10 +91,12 @@ type clientConn struct {
 	leaving     context.Context
 	leave       context.CancelFunc
 	certificate atomic.Pointer[x509.Certificate]
-	frames      atomic.Pointer[framedConn]
-	idleSince   atomic.Pointer[time.Time]
-	accepted    time.Time
-	written     atomic.Int64
+	// chains are set before that, if it is one of the tenant's own.
+	chains    [][]*x509.Certificate
+	frames    atomic.Pointer[framedConn]
+	idleSince atomic.Pointer[time.Time]
+	accepted  time.Time
+	written   atomic.Int64
 	// proxy is set once it is known to be `etcd grpc-proxy`'s.
 	proxy atomic.Bool
 	// invited is set once its client is wanted at another member.

@@ -73,6 +73,7 @@ func whole(f *fields, h *VolumeHint) {
 	numberField(f, 152, &h.Limits.Connections)
 	numberField(f, 153, &h.Limits.Watches)
 	numberField(f, 154, &h.Clients)
+	textField(f, 160, &h.ClientCA)
 }
 
 // MarshalText packs the hints.

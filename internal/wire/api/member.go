@@ -23,8 +23,8 @@ var (
 	ClearAlarm = rpc.New[fleet.Identity, rpc.None]("member/clear-alarm", pki.Operator)
 	// Defragment moves a member's clients to the others, shrinks its database, and returns when it takes clients again.
 	Defragment = rpc.New[fleet.Identity, rpc.None]("member/defragment", pki.Operator)
-	// Limit gives a running member new limits.
-	Limit = rpc.New[message.LimitRequest, rpc.None]("member/limit", pki.Operator)
+	// Admit tells a running member which clients to take, and how much from them.
+	Admit = rpc.New[message.AdmitRequest, rpc.None]("member/admit", pki.Operator)
 	// NoteDispute says that the member's generation is in dispute. Its keys are then listed and shown as a barred member's.
 	NoteDispute = rpc.New[fleet.Identity, rpc.None]("member/note-dispute", pki.Operator)
 	// ListKeys streams a barred member's current keys in order, for Open and a json.Decoder.

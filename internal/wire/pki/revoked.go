@@ -53,11 +53,14 @@ func (r Revoked) With(more Revoked) Revoked {
 
 // Check refuses a verified certificate if its holder is revoked, or its key, or all that were fetched as it was.
 func (r Revoked) Check(cert *x509.Certificate) error {
-	id, err := IdentityOf(cert)
-	if err != nil || len(r) == 0 {
-		return nil // whoever asks for its identity refuses one that has none
+	if len(r) == 0 {
+		return nil
 	}
-	for _, name := range []string{id.String(), KeyOf(cert.RawSubjectPublicKeyInfo).String(), cert.URIs[0].Query().Get(byParameter)} {
+	names := []string{KeyOf(cert.RawSubjectPublicKeyInfo).String()} // a tenant's own certificate has no other
+	if id, err := IdentityOf(cert); err == nil {
+		names = []string{id.String(), names[0], cert.URIs[0].Query().Get(byParameter)}
+	}
+	for _, name := range names {
 		if r.Has(name) {
 			return fleet.Refuse(fleet.Denied, "%s was revoked", name)
 		}

@@ -32,10 +32,11 @@ fleet:
     - {name: bloated, quota: 32MB, compaction: 1h}
     - {name: tuned, maxRequest: 3MiB, maxTxnOps: 300, watchProgress: 200ms, logLevel: warn}
     - {name: scraped}
+    - {name: trusting}
     - {name: limited, limits: {watches: 40, writesPerSecond: 100000}}
 traffic: {writesPerSecond: 60}
 groups: [{name: scraped, generation: any}]
-`, cases{"bloated": outgrowAndShrink, "tuned": useTuning, "limited": changeLimits, "scraped": scrapeWithNoQuorum}.step(t))
+`, cases{"bloated": outgrowAndShrink, "tuned": useTuning, "limited": changeLimits, "trusting": changeClientCA, "scraped": scrapeWithNoQuorum}.step(t))
 }
 
 // Nobody defragments or disarms, and no member is restarted.

@@ -16,8 +16,14 @@ import (
 
 // OfCertificate is what etcd is told of a client's certificate: nothing, unless it was issued for a user.
 // etcd would log the holder in under any common name, and grant leases even to one that has none.
+// One from the tenant's own authority names its user in its common name, as in stock etcd.
 func OfCertificate(state tls.ConnectionState) credentials.TLSInfo {
-	if id, err := pki.IdentityOf(state.PeerCertificates[0]); err == nil && id.User != "" {
+	cert := state.PeerCertificates[0]
+	id, _ := pki.IdentityOf(cert)
+	if pki.IsTenantsOwn(cert) {
+		id.User = cert.Subject.CommonName
+	}
+	if id.User != "" {
 		return certifiedAs(id.User)
 	}
 	return credentials.TLSInfo{}

@@ -63,7 +63,7 @@ const carry = "carry-clients"
 
 // serveGateway minds the process that does the gateway's work. That runs this same program, even if another has been installed since.
 func serveGateway(ctx context.Context, site hosts.Site, output string) error {
-	return gateway.Mind(ctx, func() *exec.Cmd {
+	return gateway.Mind(ctx, string(site), func() *exec.Cmd {
 		return &exec.Cmd{Path: "/proc/self/exe", Args: []string{os.Args[0], carry, string(site), "-o", output}, Stdout: os.Stdout, Stderr: os.Stderr}
 	}, threads.Start)
 }

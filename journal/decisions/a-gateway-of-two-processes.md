@@ -28,4 +28,8 @@ The minder's own death needed no new protocol. A gateway that stops already leav
 
 With stand-ins for members and no TLS, a new connection is served 12 to 18 ms after the kill. So most of the rest comes after the new carrier's start: it must hear from a member before it gives that a client, and the clients then repeat their handshakes. A standby would save only the first part.
 
-**What is left.** On Kubernetes the carrier can't outlive the minder, which is its container's first process. A second container would mend that. Nothing watches a minder that hangs. A takeover with 4,000 ports has not been timed.
+**A standby for containers.** On Kubernetes the carrier can't outlive the minder, which is its container's first process, and a container that runs out of memory is killed whole. A trivial first process would not help with that. Two pods on each node would, but the Service goes on leading to a dead one for a second or more, and a refused dial costs the back-off again. So the pod has a second container, which shares its network. Both run the same command, and a lock in the directory decides which is in charge, so a restarted container simply becomes the standby. The standby copies the ports again whenever they change, which needs no second protocol for changes.
+
+Kubernetes still calls the pod unready until the container is back. Connected clients have dialled again by then. `publishNotReadyAddresses` would cover the others, but would also lead clients to a new gateway before it has its routes, in every upgrade.
+
+**What is left.** Nothing watches a minder that hangs. A takeover with 4,000 ports has not been timed.

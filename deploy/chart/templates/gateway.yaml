@@ -59,6 +59,13 @@ spec:
           lifecycle: {preStop: {sleep: {seconds: 5}}}
           resources: {{ toJson .Values.gateway.resources }}
           volumeMounts: [{name: data, mountPath: /data}]
+        # Whichever of the two starts second only holds the ports, and takes over if the other's container ends.
+        - name: standby
+          {{- include "requorum.container" . | nindent 10 }}
+          command: [requorum, serve, /data]
+          lifecycle: {preStop: {sleep: {seconds: 5}}}
+          resources: {{ toJson .Values.gateway.resources }}
+          volumeMounts: [{name: data, mountPath: /data}]
       volumes:
         - {name: data, emptyDir: {}}
         - {name: tmp, emptyDir: {}}

@@ -33,14 +33,16 @@ type Handover struct {
 	Holder func() *exec.Cmd
 }
 
-// meet calls do with the meeting's address. That goes by way of a descriptor, since a socket's path must be short.
-func (h *Handover) meet(do func(*net.UnixAddr) error) error {
-	dir, err := os.Open(h.Dir)
+func (h *Handover) meet(do func(*net.UnixAddr) error) error { return meetAt(h.Dir, meetingFile, do) }
+
+// meetAt calls do with the address of a socket in a directory. That goes by way of a descriptor, since a socket's path must be short.
+func meetAt(path, file string, do func(*net.UnixAddr) error) error {
+	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	return do(&net.UnixAddr{Net: "unixpacket", Name: fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), meetingFile)})
+	return do(&net.UnixAddr{Net: "unixpacket", Name: fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), file)})
 }
 
 // take returns the ports that are held for this gateway, if any are.
@@ -119,17 +121,25 @@ func meetingIn(file *os.File) (*net.UnixListener, error) {
 var errNotByHand = errors.New("only a gateway starts this command")
 
 func openMeeting(at *net.UnixAddr) (*os.File, error) {
-	_ = os.Remove(at.Name) // there is none at the first stop
-	listener, err := net.ListenUnix(at.Net, at)
+	listener, err := listenAt(at)
 	if err != nil {
 		return nil, err
 	}
 	defer listener.Close()
-	listener.SetUnlinkOnClose(false)
-	if err := os.Chmod(at.Name, 0o600); err != nil {
+	return listener.File()
+}
+
+func listenAt(at *net.UnixAddr) (*net.UnixListener, error) {
+	_ = os.Remove(at.Name) // there is none the first time
+	listener, err := net.ListenUnix(at.Net, at)
+	if err != nil {
 		return nil, err
 	}
-	return listener.File()
+	listener.SetUnlinkOnClose(false)
+	if err := os.Chmod(at.Name, 0o600); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
 }
 
 // HoldPorts is the whole life of a holder, whose standard input is the meeting. It takes the ports from

@@ -23,7 +23,8 @@ import (
 // signs of life. If the carrier ends or hangs, the minder starts another and gives it those sockets. The kernel queues
 // the clients' new connections meanwhile, so none is refused, and no client backs off.
 //
-// If the minder ends, the carrier goes on. It gives its ports to the gateway that the supervisor starts next.
+// If the minder ends, the carrier goes on. It gives its ports to the gateway that the supervisor starts next. If both end, a
+// standby takes over (standby.go).
 
 const (
 	// The carrier gives a sign of life every signEvery. The minder looks at it after each silence of lookAfter.
@@ -38,10 +39,20 @@ const (
 )
 
 // Mind runs one carrier after another, until ctx ends and the last has stopped. carrier returns a command that calls Carry,
-// and start starts it.
-func Mind(ctx context.Context, carrier func() *exec.Cmd, start func(*exec.Cmd) error) error {
-	ports := heldPorts{}
+// and start starts it. While another minder runs on the gateway's directory, this one stands by.
+func Mind(ctx context.Context, dir string, carrier func() *exec.Cmd, start func(*exec.Cmd) error) error {
+	lock, held, err := takeCharge(ctx, dir)
+	if lock == nil || err != nil {
+		return err
+	}
+	defer lock.Close()
+	ports := &sharedPorts{held: held}
 	defer ports.closeAll()
+	meeting, err := ports.serveStandbys(dir)
+	if err != nil {
+		return err
+	}
+	defer meeting.Close()
 	for starts := rate.NewLimiter(rate.Every(time.Second), quickStarts); starts.Wait(ctx) == nil; {
 		ended, err := ports.mindOne(ctx, carrier(), start)
 		if err != nil {
@@ -58,7 +69,7 @@ func Mind(ctx context.Context, carrier func() *exec.Cmd, start func(*exec.Cmd) e
 type heldPorts map[string]int
 
 // mindOne returns when the carrier has ended.
-func (ports heldPorts) mindOne(ctx context.Context, carrier *exec.Cmd, start func(*exec.Cmd) error) (*os.ProcessState, error) {
+func (ports *sharedPorts) mindOne(ctx context.Context, carrier *exec.Cmd, start func(*exec.Cmd) error) (*os.ProcessState, error) {
 	link, theirs, err := socketPair()
 	if err != nil {
 		return nil, err
@@ -104,21 +115,21 @@ func linkIn(file *os.File) (*net.UnixConn, error) {
 	return nil, errors.Join(errNotByHand, err)
 }
 
-func (ports heldPorts) giveTo(link *net.UnixConn) error {
+func (ports heldPorts) sendTo(link *net.UnixConn) error {
 	_ = link.SetWriteDeadline(time.Now().Add(passWait)) // it is open
 	for address, fd := range ports {
 		if _, _, err := link.WriteMsgUnix([]byte(address), unix.UnixRights(fd), nil); err != nil {
-			return errors.Join(err, link.CloseWrite())
+			return err
 		}
 	}
-	return link.CloseWrite()
+	return nil
 }
 
 var errHung = errors.New("the carrier hangs")
 
 // listenTo keeps the ports that a carrier tells of, until that ends or hangs. It counts its own looks, and not the
 // time, so that a pause of the whole host is not taken for the carrier's.
-func (ports heldPorts) listenTo(link *net.UnixConn, pid int) error {
+func (ports *sharedPorts) listenTo(link *net.UnixConn, pid int) error {
 	address, rights := make([]byte, maxAddressBytes), make([]byte, unix.CmsgSpace(4))
 	for idle, all := 0, 0; idle < hungLooks && all < busyLooks; {
 		_ = link.SetReadDeadline(time.Now().Add(lookAfter)) // it is open
@@ -138,7 +149,7 @@ func (ports heldPorts) listenTo(link *net.UnixConn, pid int) error {
 	return errHung
 }
 
-// note takes a port's socket. With none, the port has been closed, or the message is only a sign of life.
+// note takes a port's socket. With none, the port has been closed.
 func (ports heldPorts) note(address string, rights []byte) {
 	if fd, held := ports[address]; held {
 		_ = unix.Close(fd) // it is open

@@ -32,7 +32,7 @@ const (
 func runMinder() error {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	return Mind(ctx, func() *exec.Cmd { return exec.Command(os.Args[0], asCarrier) }, (*exec.Cmd).Start)
+	return Mind(ctx, os.Getenv(siteVariable), func() *exec.Cmd { return exec.Command(os.Args[0], asCarrier) }, (*exec.Cmd).Start)
 }
 
 func runCarrier() error {
@@ -91,18 +91,19 @@ func (p *pair) startMinder() {
 	p.minder = minder
 }
 
-// awaitHeld returns once the minder has so many ports, beside its link to the carrier.
+// awaitHeld returns once the minder has so many ports, beside its link to the carrier and its socket for standbys.
 func (p *pair) awaitHeld(ports int) {
-	require.Eventually(p, func() bool {
-		files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.minder.Process.Pid))
-		sockets := 0
-		for _, file := range files {
-			if to, _ := os.Readlink(file); strings.HasPrefix(to, "socket:") {
-				sockets++
-			}
+	require.Eventually(p, func() bool { return p.sockets() == ports+2 && p.carrier() != 0 }, patience, glance)
+}
+
+func (p *pair) sockets() (sockets int) {
+	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.minder.Process.Pid))
+	for _, file := range files {
+		if to, _ := os.Readlink(file); strings.HasPrefix(to, "socket:") {
+			sockets++
 		}
-		return sockets == ports+1 && p.carrier() != 0
-	}, patience, glance)
+	}
+	return sockets
 }
 
 func (p *pair) carrier() (pid int) {
@@ -167,6 +168,41 @@ func TestClientsNoticeNothingWhenTheMinderCrashesOrHangs(t *testing.T) {
 	require.NotEqual(t, first, p.carrier())
 	p.cutOff(old) // a stand-in asks no client to dial again
 	p.connected()
+}
+
+// As in a pod of two containers, each of which ends whole and is started again.
+func TestAStandbyTakesOverWhenBothProcessesEndAndRefusesNoConnection(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	for range 3 {
+		old, inCharge := p.connected(), p.minder
+		p.startMinder()
+		require.Eventually(t, func() bool { return p.sockets() == 2 }, patience, glance, "it has the port, and its link to the other")
+		require.Zero(t, p.carrier())
+		require.True(t, echoes(old))
+
+		require.NoError(t, syscall.Kill(-inCharge.Process.Pid, syscall.SIGKILL))
+		p.cutOff(old)
+		p.connected()
+		p.awaitHeld(1)
+	}
+}
+
+func TestAStandbyFollowsThePortsAndItsEndCostsNothing(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	inCharge, carrier := p.minder, p.carrier()
+	p.startMinder()
+	require.Eventually(t, func() bool { return p.sockets() == 2 }, patience, glance)
+	others := []orchestrator.Route{routeTo("first"), routeTo("second")}
+	p.route(others...)
+	require.NoError(t, syscall.Kill(carrier, syscall.SIGKILL))
+	require.Eventually(t, func() bool { return p.sockets() == 3 && !listens(p.shop) }, patience, glance)
+
+	require.NoError(t, p.minder.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, p.minder.Wait())
+	p.minder = inCharge
+	require.True(t, listens(others[1].Listen))
 }
 
 func TestAPauseOfBothProcessesCutsNoClientOff(t *testing.T) {

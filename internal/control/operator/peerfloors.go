@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
 )
@@ -76,6 +77,14 @@ func (p *peers) askFloors(ctx context.Context, id fleet.OperatorID, uids []fleet
 	}
 	// One that died with the cluster's machines is not waited for beyond the end of its share.
 	limit := max(takeOverAfter-time.Since(last.at), 2*heartbeatEvery)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// Nor beyond a verdict that takes it, which may come just after the question.
+	go every(ctx, detect.StopwatchEvery, func() {
+		if p.o.listener.operatorDown(id) {
+			cancel()
+		}
+	})
 	all, _ := ask(ctx, limit, api.AskFloors, p.client, p.o.Peers[id], uids) // one source among several
 	for i, floors := range all[:min(len(all), len(uids))] {
 		p.o.hints.mergeFloors(uids[i], floors)

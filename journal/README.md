@@ -52,6 +52,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [How early to suspect](decisions/suspect-early.md). The wait for one silent machine.
 - [One detector](decisions/one-detector.md). Six detectors made one.
 - [Judging racks and zones](decisions/judging-places.md). A verdict on a rack or zone in 150 ms.
+- [Acting sooner where a mistake is cheap](decisions/acting-sooner.md). One machine, one process, one disk, and the budget for being wrong.
 - [Leaving a sick zone](decisions/leaving-a-sick-zone.md). Packet loss and delay.
 - [Seeing a bad leader](decisions/bad-leaders.md). A leader that is alive and useless.
 - [Health is progress, and every wait ends](decisions/every-wait-ends.md). Members that are slow or hung, and not dead.

@@ -22,9 +22,10 @@ import (
 // listener hears the machines' beats, agrees with the other operators on which racks and zones are down, and spreads that word.
 type listener struct {
 	o *Operator
-	// silent is what this operator finds, and fell is when a place last did.
+	// silent is what this operator finds, fell is when a place last did, and lostAt is when a single machine did.
 	silent atomic.Pointer[[]string]
 	fell   atomic.Pointer[time.Time]
+	lostAt atomic.Pointer[time.Time]
 	// wantsBeat is when the judge is next worth asking, as the time since the hints began.
 	wantsBeat atomic.Int64
 	// These wake the loops that would otherwise learn of a finding or a verdict at their next turn.
@@ -39,6 +40,7 @@ func newListener(o *Operator) *listener {
 	}}
 	l.silent.Store(new([]string))
 	l.fell.Store(new(time.Time))
+	l.lostAt.Store(new(time.Time))
 	return l
 }
 
@@ -73,6 +75,7 @@ func (l *listener) run(ctx context.Context) {
 			go l.spread(ctx, tidings{news: falling, down: falling, early: true, others: l.o.peers.prompt()})
 		}
 		l.agree(ctx, now)
+		l.agreeOnMachines(ctx, now)
 		if all := h.judge.Unjudged(now, suspectAfter); len(all) > 0 {
 			slog.Warn("a silent place is judged slowly, since the others' beats are late too", "place", all[0].Place.Path(), "counted", all[0].Counted, "deaf", all[0].Deaf, "places", len(all))
 		}
@@ -133,15 +136,16 @@ func (l *listener) agree(ctx context.Context, now time.Time) {
 	notify(l.recount)
 	notify(l.sweep)
 	go l.spread(ctx, tidings{news: fallen, down: judge.Down(), others: judge.Witnesses(fallen, now)})
+	go l.tellOfLoss(ctx, nil, fallen)
 	slog.Warn("a place is down", "places", fallen.Paths())
 }
 
 func (h *hints) siteOf(id fleet.MachineID) fleet.Site { return h.machine(id).Site() }
 
-// operatorDown reports whether another operator fell with a place that is down.
+// operatorDown reports whether another operator fell with a place that is down, or with machines that are lost.
 func (l *listener) operatorDown(id fleet.OperatorID) bool {
 	judge := l.o.hints.judge
-	return len(judge.Down()) > 0 && id != l.o.id && judge.Down().Took(detect.Absence{
+	return l.operatorLost(id) || len(judge.Down()) > 0 && id != l.o.id && judge.Down().Took(detect.Absence{
 		Zone: fleet.Zone(l.o.Zones[id]), Unheard: l.o.peers.unheard(id), SinceVerdict: time.Since(*l.fell.Load()), Agrees: slices.Contains(judge.Agreeing(), id),
 	})
 }
@@ -151,7 +155,8 @@ func (l *listener) holderDown(h place.Holder) bool {
 	if h.Operator != "" {
 		return l.operatorDown(h.Operator)
 	}
-	return h.Machine != "" && l.o.hints.judge.Down()[l.o.hints.siteOf(h.Machine).RackPlace()]
+	_, lost := l.o.hints.judge.Lost()[h.Machine]
+	return lost || h.Machine != "" && l.o.hints.judge.Down()[l.o.hints.siteOf(h.Machine).RackPlace()]
 }
 
 func (p *peers) unheard(id fleet.OperatorID) time.Duration {

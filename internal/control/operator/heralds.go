@@ -110,7 +110,7 @@ func (h *heralds) outcome(c *fleet.Cluster) *errand {
 
 // errandFor sends the word of a will in effect, unless it has. It returns nil if that is left to a reconciler.
 func (h *heralds) errandFor(r *ledger.Record) *errand {
-	if !r.Will.At(fleet.WillInEffect) || r.Hold != nil || len(h.o.hints.judge.Down()) == 0 {
+	if !r.Will.At(fleet.WillInEffect) || r.Hold != nil || len(h.o.hints.judge.Down())+len(h.o.hints.judge.Lost()) == 0 {
 		return nil
 	}
 	h.mu.Lock()

@@ -67,6 +67,9 @@ func TestAStalledMemberIsAskedForProofUnlessItsKeeperIsOverdue(t *testing.T) {
 	h, c, report := threeVoters(t)
 	report("c", api.VolumeHint{Stalled: true})
 	require.False(t, h.survey(c).Hurried(), "a lone voter with a full mirror must still be repaired")
+	report("c", api.VolumeHint{Stalled: true, Overdue: true})
+	require.True(t, h.survey(c).Hurried(), "the member has asked for the mirror's replacement")
+	report("c", api.VolumeHint{Stalled: true})
 	suspect(h, "k")
 	require.True(t, h.survey(c).Hurried())
 }

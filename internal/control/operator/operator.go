@@ -179,6 +179,7 @@ func Run(ctx context.Context, cfg Config) error {
 	api.ExtendCertificate.Handle(mux, o.extend)
 	api.Heartbeat.Handle(mux, o.peers.pulse)
 	api.TellSilent.Handle(mux, o.listener.takeFinding)
+	api.TellDoubts.Handle(mux, o.listener.takeDoubts)
 	api.FindNeighbours.Handle(mux, o.findNeighbours)
 	api.AskFloors.Handle(mux, o.hints.tellFloors)
 	api.AskLateBackups.Handle(mux, o.tellLateBackups)

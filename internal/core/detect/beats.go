@@ -182,9 +182,9 @@ func heardSince(beaters []*beater, t time.Time) (n int) {
 	return n
 }
 
-// advance adds the time since its last call to each place's silence.
-func (b *beats) advance(now time.Time) {
-	step := min(now.Sub(b.counted), longestStep)
+// advance adds the time since its last call to each place's silence, and returns what that counted for.
+func (b *beats) advance(now time.Time) (step time.Duration) {
+	step = min(now.Sub(b.counted), longestStep)
 	b.counted = now
 	all, reportsLag := countHeads(b.all, now), b.reportsLag(now)
 	for _, p := range b.places {
@@ -206,6 +206,7 @@ func (b *beats) advance(now time.Time) {
 	for _, from := range b.all {
 		from.noteLateness(now)
 	}
+	return step
 }
 
 // reportsLag reports whether so many racks have just missed their reports that the judge may be behind with them, though not with the beats.
@@ -274,11 +275,11 @@ func (p *listened) spare(until time.Time) {
 	}
 }
 
-// Listen counts the time, and returns the paths of the places that this judge finds silent, in order. It is due every ListenEvery.
+// Listen counts the time, and returns the paths of the places and machines that this judge finds silent, in order. It is due every ListenEvery.
 func (j *Judge) Listen(now time.Time, suspectAfter time.Duration) (silent []string) {
 	j.listening.Lock()
 	defer j.listening.Unlock()
-	j.beats.advance(now)
+	step := j.beats.advance(now)
 	j.findings.own, j.findings.falling, j.findings.hushed = nil, nil, false
 	early := min(suspectAfter, max(suspectAfter-AnswerWait-ListenEvery/2, punctual))
 	for _, p := range j.beats.places {
@@ -307,14 +308,19 @@ func (j *Judge) Listen(now time.Time, suspectAfter time.Duration) (silent []stri
 			p.foretold, j.findings.falling = true, append(append(j.findings.falling, p.place), p.racks...)
 		}
 	}
-	return pathsOf(j.findings.own)
+	j.watchMachines(now, step, suspectAfter)
+	found := slices.Clone(j.findings.own)
+	for _, id := range j.losses.own {
+		found = append(found, id.Place())
+	}
+	return pathsOf(found)
 }
 
 // Hushed reports whether the last Listen found a place that has missed a beat, or worse. A verdict may follow.
 func (j *Judge) Hushed() bool {
 	j.listening.Lock()
 	defer j.listening.Unlock()
-	return j.findings.hushed || len(j.findings.own)+len(j.findings.falling) > 0
+	return j.findings.hushed || j.losses.nearly || len(j.findings.own)+len(j.findings.falling) > 0
 }
 
 // Unjudged is a place that has been silent for a Timeout, of which the judge counted too little. It was Deaf while it heard too few others.

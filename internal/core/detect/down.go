@@ -31,6 +31,17 @@ func (f finding) has(path string, now time.Time) bool {
 	return found && now.Sub(f.at) < findingLife
 }
 
+// agreeOn returns the other operators that find a place silent.
+func (f *findings) agreeOn(place fleet.Place, now time.Time) (voters []fleet.OperatorID) {
+	path := place.Path()
+	for id, other := range f.others {
+		if other.has(path, now) {
+			voters = append(voters, id)
+		}
+	}
+	return voters
+}
+
 // Down has the racks and zones that are. It is replaced, never changed.
 type Down map[fleet.Place]bool
 
@@ -72,13 +83,7 @@ func (j *Judge) Agree(now time.Time, operators int) (fallen Down) {
 	var agreeing []fleet.OperatorID
 	down, fallen := Down{}, Down{}
 	for _, place := range j.findings.own {
-		var voters []fleet.OperatorID
-		path := place.Path()
-		for id, other := range j.findings.others {
-			if other.has(path, now) {
-				voters = append(voters, id)
-			}
-		}
+		voters := j.findings.agreeOn(place, now)
 		if 1+len(voters) < fleet.Majority(operators) {
 			continue
 		}
@@ -89,7 +94,7 @@ func (j *Judge) Agree(now time.Time, operators int) (fallen Down) {
 	}
 	for _, p := range j.beats.places {
 		if fallen[p.place] {
-			j.miss(p, now)
+			j.miss(p.machines, p.heard, now)
 		}
 	}
 	slices.Sort(agreeing)
@@ -98,12 +103,13 @@ func (j *Judge) Agree(now time.Time, operators int) (fallen Down) {
 	return fallen
 }
 
-func (j *Judge) miss(p *listened, now time.Time) {
+// miss makes suspects of machines that fell silent at that time.
+func (j *Judge) miss(machines []*entry, fell, now time.Time) {
 	j.sweeping.Lock()
 	defer j.sweeping.Unlock()
-	for _, m := range p.machines {
+	for _, m := range machines {
 		m.Lock()
-		m.missed, m.fell, m.skipUntil, m.sparedUntil = now, p.heard, time.Time{}, time.Time{}
+		m.missed, m.fell, m.skipUntil, m.sparedUntil = now, fell, time.Time{}, time.Time{}
 		if !m.judged.After(m.heard) {
 			m.judged = now
 		}
@@ -150,10 +156,11 @@ func (d Down) Took(a Absence) bool {
 	if a.Zone != "" && d[a.Zone.Place()] {
 		return true
 	}
-	return !a.Agrees && a.Unheard-a.SinceVerdict >= overdue && (a.Zone == "" || d.touches(a.Zone))
+	return !a.Agrees && a.Unheard-a.SinceVerdict >= overdue && (a.Zone == "" || d.Touches(a.Zone))
 }
 
-func (d Down) touches(zone fleet.Zone) bool {
+// Touches reports whether any of the racks is in a zone.
+func (d Down) Touches(zone fleet.Zone) bool {
 	for place := range d {
 		if place.IsRackOf(zone) {
 			return true

@@ -41,6 +41,8 @@ type Judge struct {
 	findings  findings
 	down      atomic.Pointer[Down]
 	agreeing  atomic.Pointer[[]fleet.OperatorID]
+	losses    losses
+	lost      atomic.Pointer[Lost]
 
 	// mu guards only the map. With one lock for all of its machines, a busy operator's goroutines
 	// queue behind whichever of them is waiting for a processor.
@@ -73,6 +75,8 @@ func NewJudge(t Timing, now time.Time) *Judge {
 	j.missed.Store(new(missed))
 	j.verdict.Store(new(Verdict))
 	j.down.Store(new(Down))
+	j.lost.Store(new(Lost))
+	j.losses.watched, j.losses.habits = map[fleet.MachineID]*absentee{}, map[fleet.MachineID]Habit{}
 	j.agreeing.Store(new([]fleet.OperatorID))
 	j.findings.others = map[fleet.OperatorID]finding{}
 	j.places.met = map[fleet.OperatorID]bool{}

@@ -29,14 +29,12 @@ func TestOneOfTwoZonesIsLeftWithNoOperatorElsewhere(t *testing.T) {
 	known.Bug{Name: "two-zones-keep-a-bad-link", Symptom: "no verdict"}.Always(t, result)
 }
 
-func TestAZoneIsDownAtOnceThoughSomeMachinesLiveOrMostOperatorsDie(t *testing.T) {
-	for _, dead := range [][]string{{"z0r0m0", "z0r0m1", "z0r1m0", "z0r1m1"}, {"z0", "z1op"}} {
-		f := newBeating(3, 2, 3)
-		f.stopped = named(dead...)
-		var result error
-		if fallen, took := f.pass(Timeout); fallen == nil {
-			result = fmt.Errorf("there is no verdict %v after the death of %v", took, dead)
-		}
-		known.Bug{Name: "a-zone-is-taken-for-dead-late", Symptom: "no verdict"}.Always(t, result)
+func TestAZoneIsDownAtOnceThoughMostOperatorsDie(t *testing.T) {
+	f := newBeating(3, 2, 3)
+	f.stopped = named("z0", "z1op")
+	var result error
+	if fallen, took := f.pass(Timeout); fallen == nil {
+		result = fmt.Errorf("there is no verdict %v after their death", took)
 	}
+	known.Bug{Name: "a-zone-is-taken-for-dead-late", Symptom: "no verdict"}.Always(t, result)
 }

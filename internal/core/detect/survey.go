@@ -77,7 +77,7 @@ type Survey struct {
 	inSick int
 	// These are set if any voter says so.
 	alarm, frozen bool
-	// keeperless is set if a voter that had booted is stalled, and a keeper of its own is suspect.
+	// keeperless is set if a voter that had booted is stalled, and a keeper of its own is suspect or overdue.
 	keeperless bool
 }
 
@@ -157,7 +157,7 @@ func SurveyOf(c fleet.Cluster, sight Sight) Survey {
 			s.alarm, s.frozen, s.Stalled = s.alarm || seen.Alarm, s.frozen || seen.Frozen, s.Stalled || seen.Stalled
 			// A start that waits is no reason to hurry: its mirror is released only by the proof that a hurry would end.
 			if seen.Stalled && !seen.Starting {
-				halted = append(halted, m.Volume)
+				halted, s.keeperless = append(halted, m.Volume), s.keeperless || seen.Overdue
 			}
 		}
 		if seen.Member == m.ID {

@@ -27,6 +27,8 @@ type VolumeHint struct {
 	Alarm   bool `json:"alarm,omitempty"`
 	Frozen  bool `json:"frozen,omitempty"`
 	Stalled bool `json:"stalled,omitempty"`
+	// Overdue is set with Stalled if the member has just asked for that mirror to be replaced.
+	Overdue bool `json:"overdue,omitempty"`
 	// Starting is set with Stalled if the member has yet to boot.
 	Starting bool `json:"starting,omitempty"`
 	// OutOfMirror is set while it refuses writes for that.

@@ -49,6 +49,8 @@ type MemberState struct {
 	Alarm bool `json:"alarm,omitempty"`
 	// Quiet is how long it has heard no leader or, as one, no majority. It names a leader for a second more.
 	Quiet time.Duration `json:"quiet,omitempty"`
+	// Misses are the peers that it has asked for a sign of life, because a client waits, and whose answers are late.
+	Misses []fleet.MemberID `json:"misses,omitempty"`
 	// Calls counts the tenant's calls that it has yet to answer.
 	Calls int `json:"calls,omitempty"`
 	// Limits are those that it holds its clients to, and ClientCA has the tenant's authorities whose clients it admits.

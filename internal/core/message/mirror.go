@@ -36,12 +36,21 @@ type MirrorStatus struct {
 	// Waited is how long it has lacked the newest save, or its alignment. Stalls is set if the member waits meanwhile.
 	Waited time.Duration `json:"waited,omitempty"`
 	Stalls bool          `json:"stalls,omitempty"`
+	// Overdue is set once that wait is far longer than the member's recent ones. It asks for the mirror to be replaced, and
+	// still waits until that is released.
+	Overdue bool `json:"overdue,omitempty"`
 	// Down is set while the operators say that its keeper is, so that the next save would wait.
 	Down bool `json:"down,omitempty"`
 	// Sending is the size of the entries that are on their way to it, over a link that has not failed.
 	Sending int64 `json:"sending,omitempty"`
 	// Problem is why its link last failed, until it works again.
 	Problem string `json:"problem,omitempty"`
+}
+
+// JustOverdue reports whether any of them is overdue, and has not been waited for as long as AlarmAfter. An operator then
+// spares itself the proof of a quorum. If the mirror could not be released in that time, the cluster needs a full look.
+func JustOverdue(mirrors []MirrorStatus) bool {
+	return slices.ContainsFunc(mirrors, func(s MirrorStatus) bool { return s.Overdue && s.Waited < AlarmAfter })
 }
 
 // OutOfMirror reports whether a member with those mirrors refuses writes: it is the only voter, and one of them is full.

@@ -10,6 +10,17 @@ import (
 	"requorum/internal/lab/known"
 )
 
+func TestAMirrorIsReplacedAsSoonAsItsMemberFindsItOverdue(t *testing.T) {
+	for _, overdue := range []bool{false, true} {
+		s := laidOut(3, 0, 0, 1, 2, 2)
+		s.settleMirrors()
+		slow, mirrors := s.Cluster.Mirrors[0], len(s.Cluster.Mirrors)
+		s.Volumes[slow.Of.Volume].Member.Mirrors = []message.MirrorStatus{{ID: slow.ID, Aligned: true, Stalls: true, Waited: stallGrace / 5, Overdue: overdue}}
+		s.next()
+		require.Equal(t, overdue, len(s.Cluster.Mirrors) > mirrors, "it has a successor")
+	}
+}
+
 func TestTheOnlyKeeperThatIsLeftRestsAfterItHasFailed(t *testing.T) {
 	s := laidOut(3, 0, 0, 1, 2, 2)
 	s.settleMirrors()

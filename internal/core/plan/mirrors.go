@@ -66,7 +66,7 @@ func (p *planner) status(mirror fleet.Mirror) message.MirrorStatus {
 // broken reports whether a mirror holds its member up, or never will be of use.
 func (p *planner) broken(mirror fleet.Mirror) bool {
 	keeper, s := p.Machines[mirror.Keeper], p.status(mirror)
-	overdue := (s.Stalls || s.Down) && keeper.Suspect || s.Stalls && s.Waited >= stallGrace || s.Waited >= attachGrace
+	overdue := s.Overdue || (s.Stalls || s.Down) && keeper.Suspect || s.Stalls && s.Waited >= stallGrace || s.Waited >= attachGrace
 	return keeper.ID == "" || keeper.Silent || s.Lost || overdue && !p.filling(mirror)
 }
 

@@ -10,7 +10,7 @@ import (
 
 // aimed blows each bring about the one situation that a rule is there for, which chance does in too
 // few seeds. They are picked only by name, so a new one changes no other seed.
-var aimed = slices.Concat(oldLedgers, leaseBlows, returns, stalls, rarities, pollBlows, offerBlows, hearsayBlows, rowBlows, pauseBlows, []fault{
+var aimed = slices.Concat(oldLedgers, leaseBlows, returns, stalls, rarities, pollBlows, offerBlows, hearsayBlows, rowBlows, pauseBlows, impatience, []fault{
 	{"permit arrives after the certificate", once(latePermit)},
 	{"lease arrives after an override", once(lateLease)},
 	{"majority returns after an override's decision", once(returnLate)},

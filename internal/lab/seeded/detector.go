@@ -83,7 +83,7 @@ func (m *machine) hint(d *disk) message.VolumeHint {
 		h.Bytes, h.Latency, h.Lagging, h.Barred = state.Bytes, state.Latency, len(state.Laggards) > 0, state.Corrupt
 		h.Serving, h.Leads, h.LeaseBound = state.Serving(id.Member) && !h.Frozen, state.Leader == id.Member, state.LeaseBound
 		h.Alarm, h.Stalled, h.Starting = state.Alarm, p.heldUp(), p.heldUp() && !state.Booted
-		h.OutOfMirror = message.OutOfMirror(state.Membership, state.Mirrors)
+		h.OutOfMirror, h.Overdue = message.OutOfMirror(state.Membership, state.Mirrors), message.JustOverdue(state.Mirrors)
 	}
 	return h
 }

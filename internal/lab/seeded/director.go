@@ -25,6 +25,8 @@ type mix struct {
 	stormy bool
 	// aloof operators never have each other's word on machines or floors. Safety must not depend on it.
 	aloof bool
+	// impatient is set by the blows of that name.
+	impatient bool
 	// bytes is the size that members report, from which the planner reckons its waits.
 	bytes int64
 	// reporting is off in runs whose floors never arrive, which leaves the other rules on their own.

@@ -83,6 +83,7 @@ func (o *operator) listen() {
 			other.judge.TakeFinding(o.id, silent, now)
 		}
 	}
+	o.loseMachines(now)
 	if fallen := o.judge.Agree(now, len(w.operators)); len(fallen) > 0 {
 		w.log("%s takes %v for down", o.id, fallen.Paths())
 		w.count("place taken for down")
@@ -96,7 +97,9 @@ func (o *operator) listen() {
 func (o *operator) takesForDead(leader *process) bool {
 	w := o.w
 	unreported := !o.Sighting(leader.machine.ID, leader.id.Volume).Leads
-	down := func(p *process) bool { return o.judge.Down()[w.siteOf(p.machine.ID).RackPlace()] }
+	down := func(p *process) bool {
+		return o.judge.Down()[w.siteOf(p.machine.ID).RackPlace()] || o.takesForGone(p.machine.ID)
+	}
 	return down(leader) && !w.answers(o.host, leader.machine.agent) && slices.ContainsFunc(w.processes, func(p *process) bool {
 		outside := p.id.Generation() == leader.id.Generation() && p.node != nil && p.votes() && !down(p)
 		return outside && p.awake() && p.alarmed() && (unreported || p.quietInAlarm() < detect.Timeout)
@@ -109,9 +112,10 @@ type told struct {
 	until time.Duration
 }
 
-func (o *operator) tellDown() {
+func (o *operator) tellDown() { o.tellWord(o.judge.Down().Of(&o.w.ledger.record, o.w.siteOf)) }
+
+func (o *operator) tellWord(word message.Down) {
 	w := o.w
-	word := o.judge.Down().Of(&w.ledger.record, w.siteOf)
 	for _, p := range w.processes {
 		if p.dead || slices.Contains(word.Members, p.id.Member) || !w.answers(o.host, p.machine.agent) {
 			continue

@@ -296,7 +296,7 @@ func (p *process) mirrors() (all []message.MirrorStatus) {
 	for _, l := range p.links {
 		status := message.MirrorStatus{ID: l.ID, Aligned: l.synced > 0, Ahead: l.ahead, Sealed: l.sealed, Lost: l.lost, Base: l.base, Full: l.full, Down: p.keeperDown(l)}
 		if l.synced < p.count {
-			status.Waited, status.Stalls = p.w.now-l.since, l.binds
+			status.Waited, status.Stalls, status.Overdue = p.w.now-l.since, l.binds, p.mirrorOverdue(l)
 		}
 		all = append(all, status)
 	}
@@ -310,7 +310,7 @@ func (p *process) heldUp() bool {
 
 // stalledBy goes by the mirror itself, and not by a verdict on its keeper.
 func (p *process) stalledBy(l *link) bool {
-	return p.owes(l) && p.w.now-l.since >= stalledAfter || l.full || l.ahead || l.lost
+	return p.owes(l) && p.w.now-l.since >= stalledAfter || p.mirrorOverdue(l) || l.full || l.ahead || l.lost
 }
 
 // tell is the member's half of NoteMirrors.

@@ -113,6 +113,8 @@ type agent struct {
 	mu      sync.Mutex
 	slots   map[fleet.VolumeID]*slot
 	signing map[fleet.ClusterName]chan struct{}
+	// doubtsPassed is when the operators were last told whom the members miss. mu guards it too.
+	doubtsPassed time.Time
 }
 
 // signal wakes a loop, and never queues more than one wake-up.

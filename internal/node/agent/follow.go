@@ -89,6 +89,7 @@ func (a *agent) hear(s *slot, p *process, state message.MemberState) {
 		p.stateChanged = nil
 	}
 	a.retell(p)
+	a.passOnDoubts(p, old.Misses)
 	if state.Booted {
 		a.expectWord(p)
 	}

@@ -61,7 +61,7 @@ func (a *agent) retell(p *process) {
 // stalled reports whether a mirror holds the member up, or soon will.
 func stalled(mirrors []message.MirrorStatus) bool {
 	return slices.ContainsFunc(mirrors, func(m message.MirrorStatus) bool {
-		return m.Stalls && m.Waited >= stalledAfter || m.Down || m.Full || m.Ahead || m.Lost
+		return m.Stalls && m.Waited >= stalledAfter || m.Overdue || m.Down || m.Full || m.Ahead || m.Lost
 	})
 }
 

@@ -74,7 +74,7 @@ func (a *agent) hint(s *slot) api.VolumeHint {
 			h.Tight, h.Bloated, h.LeaseBound = p.state.Tight, p.state.Bloated, p.state.LeaseBound
 			h.CertificateEnds, h.Limits, h.Clients, h.ClientCA = p.state.CertificateEnds, p.state.Limits, p.state.Clients, p.state.ClientCA.Sum()
 			h.Alarm, h.Stalled = p.state.Alarm, stalled(p.state.Mirrors)
-			h.Starting = h.Stalled && !p.state.Booted
+			h.Starting, h.Overdue = h.Stalled && !p.state.Booted, message.JustOverdue(p.state.Mirrors)
 			h.OutOfMirror = message.OutOfMirror(p.state.Membership, p.state.Mirrors)
 			p.archive.describe(&h, a.ArchiveEvery)
 		}

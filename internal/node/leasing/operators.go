@@ -146,6 +146,17 @@ func (o *Operators) FindNeighbours(ctx context.Context, first fleet.OperatorID, 
 	return ask(ctx, o, string(first), hedgeAfter, api.FindNeighbours, of)
 }
 
+// TellDoubts tells every operator, and waits for none.
+func (o *Operators) TellDoubts(ctx context.Context, missed map[fleet.VolumeID][]fleet.MemberID) {
+	for _, addr := range o.addrs {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, askTimeout)
+			defer cancel()
+			_, _ = api.TellDoubts.Call(ctx, o.client, addr, missed) // it then misses the machine's reports in time
+		}()
+	}
+}
+
 // RaiseLeaseBound puts a member's bound on its tenant's leases on record.
 func (o *Operators) RaiseLeaseBound(ctx context.Context, bound api.LeaseBound) error {
 	_, err := ask(ctx, o, "", askTimeout/3, api.RaiseLeaseBound, bound)

@@ -44,6 +44,7 @@ func (m *member) controlCalls() http.Handler {
 	api.SendClientsAway.Handle(mux, m.sendClientsAway)
 	api.NoteDown.Handle(mux, m.noteDown)
 	api.DialKeepers.Handle(mux, m.dialKeepers)
+	api.Doubt.Handle(mux, m.takeDoubt)
 	api.RaiseAlarm.Handle(mux, m.raiseAlarm)
 	api.ClearAlarm.Handle(mux, m.clearAlarm)
 	api.NoteDispute.Handle(mux, m.noteDispute)
@@ -115,7 +116,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	s.Alarm, s.Frozen, s.Mirrors = m.alarm.Load(), m.manifest.Load().Sealed(), m.mirrors()
 	word, _ := m.word(m.otherVoters())
 	s.Quiet, s.Alarm = word.Quiet, s.Alarm && word.Quiet >= message.AlarmAfter // it may have heard since it last looked
-	s.Alarm = s.Alarm || m.lostMajority()
+	s.Alarm, s.Misses = s.Alarm || m.lostMajority(), m.node.port.doubts.missed()
 	return s, m.expect(id)
 }
 

@@ -162,10 +162,13 @@ func (m *member) heedDown(ctx context.Context, word *told) {
 	}
 }
 
-// rank gives this voter's turn to campaign. It is false unless the leader is down, and a majority is not.
+// rank gives this voter's turn to campaign. It is false unless the leader is down or silent, and a majority is not.
 func (m *member) rank(leader uint64) (_ int, wanted bool) {
 	missed, exited := m.node.port.hearing.down()
 	gone := slices.Concat(missed, exited)
+	if silent := m.node.port.doubts.silentLeader.Load(); silent != raft.None {
+		gone = append(gone, fleet.MemberID(silent))
+	}
 	if len(gone) == 0 || leader != raft.None && !slices.Contains(gone, fleet.MemberID(leader)) || m.node.port.frozen() {
 		return 0, false
 	}
@@ -195,7 +198,7 @@ func (m *member) replaceLeader(ctx context.Context) {
 		_, last, _ := m.log.Load().progress()
 		race := detect.Race{
 			Since: api.Now().Sub(began), Term: fleet.Term(status.GetTerm()), Follows: status.Lead != raft.None,
-			Stalled: slices.ContainsFunc(m.mirrors(), func(s message.MirrorStatus) bool { return s.Down }),
+			Stalled: slices.ContainsFunc(m.mirrors(), func(s message.MirrorStatus) bool { return s.Down || s.Overdue }),
 			Self:    detect.Candidate{ID: m.node.id(), Last: last}, Rival: rival.Candidate,
 			Split: status.RaftState == raft.StateCandidate && rival.standsIn == fleet.Term(status.GetTerm()),
 		}

@@ -125,6 +125,7 @@ func (m *member) run(ctx context.Context) error {
 		go m.followRaft(life)
 		go m.proposeAgain(life)
 		go m.keepContact(life)
+		go m.watchWaits(life)
 		go m.logins.Share(life)
 		go m.commitOften(life)
 		go m.renewLease(life)

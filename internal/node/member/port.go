@@ -32,6 +32,7 @@ type raftPort struct {
 	// knows reports whether a message with no term is from a member of that generation.
 	knows   func(from fleet.MemberID, g fleet.Generation) bool
 	hearing hearing
+	doubts  doubts
 	polls   polls
 	matcher *matcher
 	leaders leaders
@@ -102,6 +103,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft, rpc.DialForSnapshot)
 	n.linkPeers()
 	n.driveTicks()
+	n.port.doubts.prepare()
 	slot, transport := etcdhooks.RaftNode(n.EtcdServer), etcdhooks.Transport(n.EtcdServer)
 	n.interposeOffers(slot, transport)
 	n.port.knows = func(from fleet.MemberID, g fleet.Generation) bool {
@@ -165,7 +167,7 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 		return nil
 	}
 	if m.GetType() == wakeUp {
-		p.wake()
+		p.hearWakeUp(m)
 		return nil
 	}
 	if m.GetType() == wholeTerm {

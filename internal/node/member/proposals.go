@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3"
@@ -14,11 +15,14 @@ import (
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/member/logins"
 	"requorum/internal/node/member/proposing"
+	"requorum/internal/node/pace"
 )
 
 // proposal is an entry on its way into the log. The port's lock guards it.
 type proposal struct {
 	ctx context.Context
+	// began is set for one of this member's own.
+	began time.Time
 	// recall is set while it is being handed on, which waits for as long as there is no leader.
 	recall context.CancelFunc
 	// data is set for one of this member's own, for as long as it may be proposed again.
@@ -56,7 +60,8 @@ func (p *raftPort) Propose(ctx context.Context, data []byte) error {
 }
 
 func (p *raftPort) propose(ctx context.Context, data []byte) error {
-	entry := &proposal{ctx: ctx, data: data}
+	p.letPeersGoFirst()
+	entry := &proposal{ctx: ctx, began: time.Now(), data: data}
 	hand := func(ctx context.Context) error { return p.toLeader(ctx, entry, data) }
 	if !ofTenant(ctx) {
 		if own := proposing.LeaseRequest(data); own != nil && own.LeaseGrant == nil {
@@ -141,6 +146,9 @@ func (p *raftPort) enter(entry *proposal, hand func(context.Context) error) erro
 		p.pruneAt = 2*len(p.proposals) + 8
 	}
 	p.proposals = append(p.proposals, entry)
+	if entry.data != nil {
+		pace.Signal(p.doubts.proposed)
+	}
 	frozen, released := p.frozen(), p.released
 	if !frozen {
 		entry.recall = recall

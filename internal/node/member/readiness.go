@@ -34,7 +34,7 @@ func (m *member) readiness(ctx context.Context, req api.ReadyRequest) (api.Readi
 	if self, _ := m.word(m.otherVoters()); self.Quiet >= waitingAfter || m.lostMajority() {
 		return api.IsWaiting, nil
 	}
-	if m.inSickPlace() || m.standsAside() {
+	if m.inSickPlace() || m.standsAside() || m.node.port.doubts.diskHangs.Load() {
 		return api.IsSlow, nil
 	}
 	// Its leader tells it of no commit that it lacks, so nothing else shows that it can apply no round.

@@ -42,6 +42,8 @@ type link struct {
 	ahead, full, sealed bool
 	base                fleet.Index
 	problem             string
+	// lastChance is set near the end of the time that its answer has, and overdue after that.
+	lastChance, overdue bool
 	// aligning is the size of the entries in the latest save on the way to its alignment, until that is done or the link fails.
 	aligning int64
 	// held is where its last answered save ended. lost is set while its keeper lacks that.
@@ -276,9 +278,11 @@ func (s *Set) listen(l *link, salt saves.Salt, in io.Reader, sent <-chan sending
 		if save.count == s.count {
 			overdue.Stop()
 		}
-		news := l.synced == 0 || l.full != answer.Full || l.problem != ""
+		news := l.synced == 0 || l.full != answer.Full || l.problem != "" || l.overdue
+		s.endWait(l)
 		l.synced, l.base, l.full, l.problem = max(l.synced, save.count), answer.Base, answer.Full, ""
 		l.held, l.lost, l.since, l.aligning = save.last, false, time.Now(), 0
+		s.timeMirrors()
 		s.moved.Broadcast()
 		s.mu.Unlock()
 		if news {

@@ -70,6 +70,7 @@ type Set struct {
 	of     fleet.Identity
 	notes  fleet.MirrorNotes
 	links  []*link
+	waits  waits
 }
 
 // New returns the set of a member that is about to start, with the state and the notes on its volume.
@@ -98,6 +99,7 @@ func (s *Set) note(notes fleet.MirrorNotes, starting bool) {
 	s.links = slices.DeleteFunc(s.links, func(l *link) bool {
 		released := !s.notes.Names(l.ID)
 		if released {
+			s.endWait(l)
 			l.stop()
 		}
 		return released
@@ -157,13 +159,16 @@ func (s *Set) save(save mirror.Save, local func() error, mayRunAhead bool) error
 	if promises {
 		s.send(save)
 	}
+	s.waits.saving, s.waits.bytes = time.Now(), sizeOf(save)
 	s.mu.Unlock()
 
-	if err := local(); err != nil || !promises {
-		return err
-	}
+	err := local()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.waits.endSave()
+	if err != nil || !promises {
+		return err
+	}
 	for s.owed(s.count - min(unanswered, s.count)) {
 		s.moved.Wait()
 	}
@@ -197,6 +202,7 @@ func (s *Set) send(save mirror.Save) {
 	}
 	s.count++
 	s.recent[s.count%window] = save
+	s.timeMirrors()
 	s.moved.Broadcast()
 }
 
@@ -243,6 +249,7 @@ func (s *Set) Status() (all []message.MirrorStatus) {
 		status := message.MirrorStatus{ID: l.ID, Aligned: l.synced > 0, Ahead: l.ahead, Sealed: l.sealed, Lost: l.lost, Base: l.base, Full: l.full, Problem: l.problem}
 		if l.synced < s.count {
 			status.Waited, status.Stalls, status.Sending = time.Since(l.since), l.binds, s.onItsWay(l)
+			status.Overdue = l.overdue
 		}
 		all = append(all, status)
 	}

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
@@ -50,6 +52,7 @@ type gateway struct {
 	life   context.Context
 	ports  *ports
 	shares *shares
+	doubts *rate.Limiter
 
 	mu sync.Mutex
 	// holders are by the address that is listened on, which can pass to another cluster.
@@ -61,7 +64,7 @@ type gateway struct {
 
 func newGateway(life context.Context, cfg Config) *gateway {
 	return &gateway{
-		Config: cfg, life: life, ports: newPorts(life), shares: newShares(processLimits()),
+		Config: cfg, life: life, ports: newPorts(life), shares: newShares(processLimits()), doubts: newDoubtBudget(),
 		holders: map[string]fleet.ClusterName{}, routes: map[fleet.ClusterName]orchestrator.Route{}, pools: map[fleet.ClusterName]*pool{},
 	}
 }
@@ -207,6 +210,7 @@ func (g *gateway) advance() {
 	for cluster, p := range g.pools {
 		files += len(g.routes[cluster].Members)
 		p.advance()
+		p.raiseDoubts(g.doubts)
 		if g.Stranded != nil && p.stranded() {
 			g.Stranded()
 		}

@@ -34,6 +34,7 @@ func (l *link) Read(p []byte) (int, error) {
 	if n > 0 {
 		l.answered.Store(int64(time.Since(l.opened)))
 		l.sent.Add(int64(n))
+		l.to.unanswered.heard()
 		if !l.to.answering.Load() {
 			l.to.answering.Store(true)
 		}
@@ -42,6 +43,11 @@ func (l *link) Read(p []byte) (int, error) {
 		}
 	}
 	return n, err
+}
+
+func (l *link) Write(p []byte) (int, error) {
+	l.to.unanswered.sent(len(p))
+	return l.Conn.Write(p)
 }
 
 func (l *link) quiet() time.Duration { return time.Since(l.opened) - time.Duration(l.answered.Load()) }

@@ -76,6 +76,9 @@ type backend struct {
 	uninvited bool
 	// answering is set when it sends a client anything, until the next tick.
 	answering atomic.Bool
+	// doubtedSince is the beginning of the last wait that was followed up.
+	unanswered   unanswered
+	doubtedSince *time.Time
 }
 
 func (b *backend) clients() api.RedialRequest {

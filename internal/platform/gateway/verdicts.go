@@ -7,7 +7,7 @@ import (
 	"requorum/internal/wire/api"
 )
 
-// A gateway learns of the operators' verdict on a rack or zone from the members that survive it.
+// A gateway learns of the operators' verdict on a machine, rack or zone from the members that survive it.
 
 // A gateway with no tick for stalledAfter may have stalled with its whole zone. It would then read that
 // zone's verdict as it wakes, so it leaves the members there their clients for one more beat.
@@ -17,6 +17,7 @@ func (p *pool) hearNews(b *backend, news api.News) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	b.leads = news.Leads
+	b.unanswered.heard()
 	p.hear(b, news.Readiness)
 	changed := !slices.Equal(b.down, news.Down)
 	b.down = news.Down
@@ -40,9 +41,14 @@ func (p *pool) heedVerdicts() {
 			b.condemned = b.condemned || witness.alive(p.now) && slices.Contains(witness.down, address.Peer)
 		}
 		if b.condemned {
-			b.heard = min(b.heard, p.now-silentAfter)
-			b.answered = b.heard
-			b.answering.Store(false)
+			b.takeForSilent(p.now)
 		}
 	}
+}
+
+// takeForSilent lasts until the member's next word.
+func (b *backend) takeForSilent(now time.Duration) {
+	b.heard = min(b.heard, now-silentAfter)
+	b.answered = b.heard
+	b.answering.Store(false)
 }

@@ -70,7 +70,7 @@ func operatorCommand(*globals) *cobra.Command {
 			}
 			cfg.Lines = new(rpc.Lines)
 			cfg.Agents = cfg.Lines.Before(cfg.Agents)
-			cfg.NoAdmission, cfg.NoShares, cfg.Wills, cfg.Cold = !admit, !shares, wills, !warm
+			cfg.NoAdmission, cfg.NoShares, cfg.NoWills, cfg.Cold = !admit, !shares, !wills, !warm
 			// Its heap grows in a large storm, which must not get it killed.
 			if _, err := memlimit.Set(); err != nil {
 				slog.Warn("can't read the memory limit; set GOMEMLIMIT if there is one", "err", err)
@@ -99,7 +99,7 @@ func operatorCommand(*globals) *cobra.Command {
 	f.IntVar(&cfg.Backups.Keep, "backup-keep", 24, "how many periods' backups of each cluster are kept")
 	f.BoolVar(&admit, "admission", true, "order and pace the steps; false sends each at once, for comparison")
 	f.BoolVar(&shares, "shares", true, "share the clusters among the operators; false leaves one active, for comparison")
-	f.BoolVar(&wills, "wills", false, "let a survivor recover its cluster by itself; false has an operator take each step, for comparison")
+	f.BoolVar(&wills, "wills", true, "let a survivor recover its cluster by itself; false has an operator take each step, for comparison")
 	f.BoolVar(&warm, "warm", true, "let surviving volumes rejoin with their data; false replaces them, for comparison")
 	for _, name := range []string{"state", "credentials", "authority", "peers", "backup-url"} {
 		_ = cmd.MarkFlagRequired(name) // fails only for a flag that does not exist

@@ -69,7 +69,7 @@ func (o *Operator) surroundings(seen *plan.Observation) {
 	seen.Remainder, seen.Booked, seen.Line = picture.remainder, o.inventory.rooms.bookings(), o.currentLine().Line
 	seen.Policy = plan.Policy{Lease: max(o.Lease, settings.LongestLease), Clocks: o.Clocks, Mirror: settings.Mirror, Cold: o.Cold, Clusters: o.store.Count()}
 	seen.Policy.Retention, seen.Policy.Rebalance = o.Backups.request(seen.Cluster).Retain, settings.Policy().Rebalance
-	seen.Policy.Version, seen.Policy.Wills = o.store.FleetVersion(), o.Wills
+	seen.Policy.Version, seen.Policy.Wills = o.store.FleetVersion(), !o.NoWills
 	seen.Wardens = o.wardens.of(seen.Cluster.UID)
 	// The ledger outlives that zone if an operator elsewhere can seal the store, and take it over.
 	_, unsealable := o.backups.Conditional()

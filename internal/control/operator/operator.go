@@ -75,7 +75,7 @@ type Config struct {
 	Installation string
 
 	// These turn one mechanism off each, to measure what it is worth. None affects safety.
-	NoAdmission, NoShares, Wills, Cold bool
+	NoAdmission, NoShares, NoWills, Cold bool
 }
 
 // Resident is a Scheduler that runs inside the operator, and keeps its records in the ledger.

@@ -88,8 +88,6 @@ type Policy struct {
 	// Cold replaces surviving volumes with empty ones, where they could rejoin warm.
 	Cold bool
 	// Wills gives each exposed cluster a will (rule 23), which takes the ledger's three writes off the path of its recovery.
-	// Only the seeded simulation sets it. Turn it on once agents and keepers take the Standby and Word steps, and the
-	// rest of the list in journal/decisions/wills.md is done.
 	Wills bool
 	// Clusters is how many the fleet has.
 	Clusters int

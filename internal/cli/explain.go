@@ -61,6 +61,7 @@ func (g *globals) showExplanation(w io.Writer, e access.Explanation) {
 		showCopies(w, e.Copies, len(e.Copies))
 		fmt.Fprintln(w)
 	}
+	showWill(w, e.Record)
 	g.showConclusion(w, e.Assessment)
 	g.showSalvage(w, e)
 	if len(e.Certificates) > 0 {

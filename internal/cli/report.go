@@ -132,11 +132,14 @@ func auditCommand(g *globals) *cobra.Command {
 					if f.Kind == review.Lost {
 						fmt.Fprintf(w, "%s, generation %d: not checked, since its evidence was lost with the ledger\n", f.Cluster, f.Generation)
 					}
+					if f.Kind == review.Contested {
+						fmt.Fprintf(w, "%s, generation %d: not checked, since its heir never reported, and the operators went by its sealed copies\n", f.Cluster, f.Generation)
+					}
 				}
 				for _, f := range wrong {
 					fmt.Fprintf(w, "%s, generation %d: %s\n", f.Cluster, f.Generation, oneLine(f.Problem))
 				}
-				checked := len(findings) - kinds[review.Lost]
+				checked := len(findings) - kinds[review.Lost] - kinds[review.Contested]
 				fmt.Fprintf(w, "Generations that follow from their evidence: %d of %d (%s, %s, %s).\n", checked-len(wrong), checked,
 					counted(kinds["creation"], "creation"), counted(kinds["recovery"], "recovery"), counted(kinds["override"], "override"))
 			})

@@ -57,6 +57,9 @@ func whatIfCommand(g *globals) *cobra.Command {
 				if len(f.Hot) > 0 {
 					outcome("  of which at once, with no volume moved", f.Hot)
 				}
+				if len(f.ByWill) > 0 {
+					outcome("  of which soonest, by their wills", f.ByWill)
+				}
 				if f.LedgerLost || len(f.Shut) > 0 {
 					outcome("lose members or mirrors, and soon stop serving", f.Shut)
 				}

@@ -77,6 +77,14 @@ func (t terrain) anyOutside(loss cover.Loss) bool {
 	return false
 }
 
+// countWills returns how many clusters have a will, and how many lack one though one place holds most of their members.
+func (t terrain) countWills(records []fleet.Cluster) (made, lacking int) {
+	for i := range records {
+		made, lacking = made+oneIf(records[i].Will.At(fleet.WillMade)), lacking+oneIf(plan.LacksWill(&records[i], t.machines))
+	}
+	return made, lacking
+}
+
 // countMirrors sums up the rows, once they have been through expose.
 func countMirrors(rows []message.Summary) (n api.MirrorCounts) {
 	for _, row := range rows {

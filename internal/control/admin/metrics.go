@@ -71,6 +71,8 @@ var (
 	mirrorsMetric   = describe("mirrors", "Mirrors in force.")
 	dueMetric       = describe("clusters_awaiting_mirrors", "Clusters whose mirrors are not yet those that their policy wants.")
 	exposedMetric   = describe("clusters_exposed", "Clusters with a quorum that the loss of one machine, rack or zone with its disks would block.")
+	willsMetric     = describe("wills", "Clusters with a will.")
+	unwilledMetric  = describe("clusters_without_will", "Clusters that the loss of one machine, rack or zone would leave without a quorum, and that have no will.")
 	tightMetric     = describe("clusters_near_quota", "Clusters with a database over 80% of its quota.")
 	staleMetric     = describe("clusters_unarchived", "Clusters whose logs are not reaching the backup store.")
 	missedMetric    = describe("clusters_with_missed_writes", "Clusters with writes that a recovery missed, and that salvage has yet to print.")
@@ -123,7 +125,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		tight += oneIf(row.NearQuota)
 	}
 	records := c.records()
-	terrainOf(view, c.Inspector.Floors).expose(view.Clusters, records)
+	land := terrainOf(view, c.Inspector.Floors)
+	land.expose(view.Clusters, records)
+	wills, unwilled := land.countWills(records)
+	gauge(willsMetric, wills)
+	gauge(unwilledMetric, unwilled)
 	c.noteCertificateEnds(view.Clusters)
 	for i, row := range view.Clusters {
 		if row.Maintained { // it was meant to do without that place

@@ -107,6 +107,9 @@ func foresee(req api.WhatIfRequest, records []fleet.Cluster, view api.Overview, 
 			if n.running > 0 && n.atHand >= majority {
 				f.Hot = append(f.Hot, c.Spec.Name)
 			}
+			if c.Will.At(fleet.WillMade) && c.WillStands() && c.Will.Covers(func(s fleet.Site) bool { return !alive[s.Machine] }) {
+				f.ByWill = append(f.ByWill, c.Spec.Name)
+			}
 		default:
 			f.Blocked = append(f.Blocked, c.Spec.Name)
 		}

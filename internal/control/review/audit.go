@@ -17,7 +17,7 @@ import (
 type Finding struct {
 	Cluster    fleet.ClusterName `json:"cluster"`
 	Generation fleet.Generation  `json:"generation"`
-	// Kind is creation, recovery or override, or Lost.
+	// Kind is creation, recovery or override, or else Lost or Contested.
 	Kind string `json:"kind"`
 	// Problem is empty if the certificate's own testimony leads to its decision.
 	Problem string `json:"problem,omitempty"`
@@ -26,6 +26,10 @@ type Finding struct {
 // Lost is the kind of a certificate that went with the ledger. A rebuild took its generation from the volumes, so
 // nothing is left to judge.
 const Lost = "lost"
+
+// Contested is the kind of a generation that a will reserved, and whose heir gave no account of it in time. The operators
+// then went by what its sealed copies showed, and the next generation's certificate has that evidence.
+const Contested = "contested"
 
 // Audit reaches each certificate's verdict again, and checks that the certificates join up.
 // rebuilds are when the ledger was rebuilt.
@@ -37,11 +41,19 @@ func Audit(h api.History, rebuilds ...time.Time) []Finding {
 			findings, previous = append(findings, Finding{Cluster: h.Record.Spec.Name, Generation: g, Kind: Lost}), fleet.Certificate{}
 		}
 	}
+	contestedThrough := func(through fleet.Generation) {
+		for _, g := range h.Record.Contested {
+			if previous.Generation < g && g <= through && !slices.ContainsFunc(findings, func(f Finding) bool { return f.Generation >= g }) {
+				findings, previous = append(findings, Finding{Cluster: h.Record.Spec.Name, Generation: g, Kind: Contested}), fleet.Certificate{}
+			}
+		}
+	}
 	// A rebuild by release 2d3517c left no leap in the record, so only its time shows what it may have lost.
 	if h.Record.Made != 0 {
 		rebuilds = nil
 	}
 	for _, c := range h.Certificates {
+		contestedThrough(c.Generation - 1)
 		if followsRebuild(c) || slices.ContainsFunc(rebuilds, func(t time.Time) bool { return t.After(previous.At) && t.Before(c.At) }) {
 			lostAt(c.Case.Closing)
 		}
@@ -63,7 +75,9 @@ func Audit(h api.History, rebuilds ...time.Time) []Finding {
 		}
 	}
 	// The certificates are read after the record, so they may be ahead of it and never behind.
-	if h.Record.SkipTo > h.Record.Generation || slices.ContainsFunc(rebuilds, decided.Before) {
+	if slices.Contains(h.Record.Contested, h.Record.Generation) {
+		contestedThrough(h.Record.Generation)
+	} else if h.Record.SkipTo > h.Record.Generation || slices.ContainsFunc(rebuilds, decided.Before) {
 		lostAt(h.Record.Generation)
 	} else if previous.Generation < h.Record.Generation && !h.Record.Inherited {
 		findings = append(findings, Finding{Cluster: h.Record.Spec.Name, Generation: h.Record.Generation, Kind: "recovery", Problem: "it has no record"})

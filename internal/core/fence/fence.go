@@ -40,7 +40,7 @@ type Case struct {
 	Mirrored []fleet.VolumeID
 	Clocks   fleet.Clocks
 	// Rebuilt is set if a rebuild of the ledger could not prove the record, which may then lack
-	// members, or whole generations.
+	// members, or whole generations. So may a record that is held for an heir.
 	Rebuilt bool
 	// Confirmed is a person's word that every member which is not sealed is off, and not just paused.
 	Confirmed bool
@@ -60,6 +60,8 @@ func Judge(c Case) Fence {
 		return Fence{Kind: Holds, Why: "the missing members are confirmed to be stopped"}
 	case c.Confirmed:
 		return Fence{Kind: AfterLease, Why: "the missing members are confirmed to be off, and where clocks may stop their permission to serve is waited out too"}
+	case c.Cluster.Hold.Kind() == fleet.HeldForHeir:
+		return Fence{Kind: NeedsWord, Why: "the heir of its will can't be reached, and may have recovered the cluster by itself and be serving"}
 	case c.Rebuilt:
 		return Fence{Kind: NeedsWord, Why: "the ledger was rebuilt without reading every volume, so members that it does not know may be serving"}
 	case !clocksRun:

@@ -206,6 +206,7 @@ func (c *Cluster) endWill() {
 		c.StageWill(WillContested)
 		c.Generation = c.Will.Heir.Generation()
 		c.Lapsed = append(slices.Clip(c.Lapsed), Gap{After: c.Opened, Before: c.Generation + 1})
+		c.Contested = append(slices.Clip(c.Contested), c.Generation)
 		c.Mirrors = slices.Concat(c.Mirrors, c.Will.StandbyMirrors())
 	}
 }

@@ -25,6 +25,15 @@ func WillDue(o Observation) bool {
 	return !w.At(fleet.WillMade) || p.willIsUnfit()
 }
 
+// LacksWill reports whether an open cluster would lose its quorum with one place, and has no will that could take effect.
+func LacksWill(c *fleet.Cluster, machines map[fleet.MachineID]Machine) bool {
+	if c.Phase != fleet.Open || c.Deleting || c.Will.At(fleet.WillMade, fleet.WillInEffect) && c.WillStands() {
+		return false
+	}
+	_, exposed := (&planner{Observation: Observation{Machines: machines}, next: *c}).majoritysPlace()
+	return exposed
+}
+
 // tendWill comes last in a pass, since the will must describe the record as that pass leaves it.
 func (p *planner) tendWill() {
 	w, healthy := p.next.Will, p.out.Verdict == None

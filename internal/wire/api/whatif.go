@@ -32,6 +32,8 @@ type Forecast struct {
 	Blocked  []fleet.ClusterName `json:"blocked"`
 	// Hot are those of Recover that need no volume moved and no boot.
 	Hot []fleet.ClusterName `json:"hot,omitempty"`
+	// ByWill are those of Hot whose wills cover the loss, so that a survivor recovers them by itself.
+	ByWill []fleet.ClusterName `json:"byWill,omitempty"`
 	// Stall keep a majority of their voters, and wait for a lost keeper until the ledger releases its mirrors.
 	// They are in no other list.
 	Stall []fleet.ClusterName `json:"stall,omitempty"`

@@ -197,7 +197,7 @@ func (c *crew) hire(r *fleet.Cluster) {
 	}
 	c.steady.Store(false) // sooner than the next review would
 	c.turns.noteHurry()
-	w.countGate(!errand.opened())
+	w.countGate(true)
 	now := time.Now()
 	c.turns.line.add(&ticket{Request: reconcile.NeedOf(r, true, true, now, now), resource: recovering, start: func(release func()) {
 		w.recovered = release

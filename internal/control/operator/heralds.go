@@ -164,7 +164,7 @@ func (h *heralds) tell(ctx context.Context, c *fleet.Cluster) *message.HeirReply
 	word.DownSince = detect.Outage(*c, now, h.o.hints.sighting).Began(now)
 	reply, err := ask(ctx, reconcile.ResendAfter, api.TellHeir, h.o.Agents, word.Agents[c.Will.HeirsMachine()], word)
 	if err != nil {
-		slog.Warn("an heir has not answered the word", "cluster", c.Spec.Name, "error", err)
+		slog.Info("an heir has yet to answer the word", "cluster", c.Spec.Name, "error", err)
 		return nil
 	}
 	return &reply

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/plan"
 	"requorum/internal/core/reconcile"
 	"requorum/internal/wire/api"
 )
@@ -150,6 +152,9 @@ func (w *worker) note(ctx context.Context, effect reconcile.Effect) bool {
 		if e.Looked {
 			w.looks++
 		}
+		if e.Decision.Certificate != nil && e.Seen.Cluster.Will.At(fleet.WillInEffect) {
+			w.rejoinAwaited = slices.ContainsFunc(e.Decision.Steps, func(s plan.Step) bool { return len(s.Then) > 0 && !s.Unawaited })
+		}
 		if cmp.Or(e.Decision.Record, &e.Seen.Cluster).Phase == fleet.Open {
 			w.recovered() // or it can't be recovered hot
 			if e.Seen.Cluster.Phase == fleet.Open && w.stages == nil && !cmp.Or(e.Decision.Record, &e.Seen.Cluster).Will.Unsettled() {
@@ -203,11 +208,12 @@ func (w *worker) stepEnded(ctx context.Context, e reconcile.StepEnded) {
 		return
 	}
 	if e.Step.Word != nil {
-		w.countGate(false)
 		w.noteWord(&e.Record.Cluster, time.Now().Add(-e.Took), time.Now())
 	}
 	if e.Step.Renew {
-		w.countGate(false)
+		if !w.rejoinAwaited || e.Step.Volume != e.Record.Origin.Source { // the rejoins that nobody waits for go after that one
+			w.countGate(false)
+		}
 		w.endStages(ctx, &e.Record.Cluster)
 	}
 	w.log.Info("done", "step", e.Step.String(), "class", e.Step.Class, "waited", e.Waited, "took", e.Took)

@@ -38,6 +38,8 @@ type worker struct {
 	conclusion string
 	stages     stages
 	looks      int
+	// rejoinAwaited is set if clients still wait at a second survivor, once the heir has opened.
+	rejoinAwaited bool
 
 	mu         sync.Mutex // guards the rest, which a person's look borrows
 	reconciler *reconcile.Reconciler

@@ -18,8 +18,9 @@ import (
 	"requorum/internal/core/recovery"
 )
 
-// Patience is how long a recovery may take before the agent gives it up.
-const Patience = 2 * time.Second
+// Patience is how long a recovery may make no progress before the agent gives it up. One that keeps making some, as with a
+// long tail, has as long as an operator would give it, which is Longest.
+const Patience, Longest = 2 * time.Second, 90 * time.Second
 
 // Memory is what an agent remembers of wills for one tenure of one volume. It is kept only in memory, since no later tenure may use it.
 type Memory struct {
@@ -36,6 +37,14 @@ func (m *Memory) Renew(next fleet.Tenure) {
 		r.Fail("its tenure has ended")
 	}
 	*m = Memory{tenure: next}
+}
+
+// Survey goes with a survey's reading of the volume. A rebuilt ledger may let the generation run on, so no will that was
+// made before may be carried out after (rule 16).
+func (m *Memory) Survey(next fleet.Tenure) {
+	if m.tenure != "" {
+		m.Renew(next)
+	}
 }
 
 // Admits returns why a volume does not take a request for testimony, or nil. One from an heir names the tenure that its

@@ -17,7 +17,7 @@ import (
 // does nothing else until it knows. It records the heir's recovery, or drops a will that the heir has declined. Failing both,
 // it contests the will: it closes both generations, seals the heir and the standbys, and reads what they show.
 
-// heirGrace is how long an heir has to open or decline.
+// heirGrace is how long an heir has to open, to decline, or to say that it is still at work.
 const heirGrace = heir.Patience + time.Second
 
 // invokeWill puts the will in effect in place of a close, if its heir could act on it. A verdict on a place does that for
@@ -80,14 +80,18 @@ func (p *planner) sendWord() {
 	p.conclude("The cluster's will is in effect, and %s may recover it.", w.Heir.Volume)
 }
 
-// awaitHeir goes by the heir's reply, which is final once it has come.
+// awaitHeir goes by the heir's latest reply.
 func (p *planner) awaitHeir() {
 	w := p.Cluster.Will
 	var reply message.HeirReply
 	if said := p.Volumes[w.Heir.Volume].Heir; said != nil && said.Will == w.ID {
 		reply = *said
 	}
-	overdue := p.wait(watch{Condition{timer: awaited, Mirror: fleet.MirrorID(w.ID)}, yes, heirGrace})
+	grace := heirGrace
+	if reply.Stage == message.HeirActing { // it stops by itself if it gets no further
+		grace += heir.Longest
+	}
+	overdue := p.wait(watch{Condition{timer: awaited, Mirror: fleet.MirrorID(w.ID)}, yes, grace})
 	switch {
 	case reply.Stage == message.HeirOpened:
 		p.recordHeir(reply)

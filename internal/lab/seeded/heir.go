@@ -17,11 +17,17 @@ import (
 // heirRetry is how soon an heir repeats a call.
 const heirRetry = 150 * ms
 
+// longTail is the patience of an heir that gets further all the time, and says so. Any other gives no answer until it has ended.
+const longTail = 3 * heir.Patience
+
 // renewTenure draws nothing, so that runs without wills stay as they were.
-func (s *slot) renewTenure(w *world) {
-	if w.wills.tenures++; w.wills.made {
-		s.wills.Renew(fleet.Tenure(fmt.Sprint("t", w.wills.tenures)))
+func (s *slot) renewTenure(w *world) { s.wills.Renew(w.nextTenure()) }
+
+func (w *world) nextTenure() fleet.Tenure {
+	if w.wills.tenures++; !w.wills.made {
+		return ""
 	}
+	return fleet.Tenure(fmt.Sprint("t", w.wills.tenures))
 }
 
 // makeStandby is a keeper's part. It syncs the standby's header only if a read of the ledger allows that.
@@ -62,8 +68,9 @@ func (m *machine) hearWord(word message.Word, reply func(message.HeirReply)) {
 		}
 	}
 	var answer func()
+	heard := w.now
 	answer = func() {
-		if r.Acting() {
+		if r.Acting() && (w.wills.patience != longTail || w.now-heard < heir.Patience) {
 			w.after(m.agent, 10*ms, answer)
 		} else {
 			reply(r.Reply())

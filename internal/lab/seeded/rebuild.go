@@ -225,9 +225,7 @@ func (w *world) survey(from host) restate.Findings {
 	for _, d := range filter(w.volumes, func(d *disk) bool { return !d.deleted }) {
 		f := restate.Finding{Where: d.where()}
 		if m := d.on; m != nil && m.mounts(d) && w.answers(from, m.agent) && !m.slot(d).locked {
-			if m.slot(d).process != nil {
-				m.slot(d).renewTenure(w)
-			}
+			m.slot(d).wills.Survey(w.nextTenure())
 			if t := m.read(d); t.Fault == nil || t.Fault.Reason != fleet.Unchecked {
 				f.Testimony, f.Copy, f.Mirrors, f.Aside = &t, d.copy, m.look(d).Mirrors, d.asideIdentity()
 			}

@@ -79,7 +79,7 @@ func (w *world) courtWills(among []fault) {
 // exposeToWills puts a majority of the new cluster in one zone. Safety must not depend on how soon an heir gives up.
 func (w *world) exposeToWills() {
 	w.wills.made, w.mix.mirror = true, pick(w, []fleet.MirrorPolicy{fleet.MirrorExposed, fleet.MirrorExposed, fleet.MirrorAll})
-	w.wills.patience = pick(w, []time.Duration{heir.Patience, heir.Patience, time.Minute})
+	w.wills.patience = pick(w, []time.Duration{heir.Patience, longTail, time.Minute})
 	w.ledger.record.Spec.Layout = map[int][]string{3: {"z0", "z0", "z1"}, 5: {"z0", "z0", "z0", "z1", pick(w, []string{"z1", "z2"})}}[w.mix.members]
 }
 

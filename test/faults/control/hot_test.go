@@ -35,6 +35,9 @@ fleet: {rebalance: false, world: {volumes: zonal}, topology: {machinesPerRack: 3
 groups: [%s]`, strings.NewReplacer("THREE", "layout: [z0, z0, z1]", "FIVE", "members: 5, layout: [z0, z0, z0, z1, z2]").Replace(clusters), groups)
 }
 
+// byOperators makes no will, so that an operator takes each step of a recovery, and a trap can be set on it.
+const byOperators = "\noperatorFlags: [--wills=false]"
+
 // mirrored waits until a cluster is whole, and has the mirrors that it should have and no others. Its result leaves out
 // an old copy's tail that the evidence of a cold recovery does not rule out, which is kept for good.
 func (s *stage) mirrored(name fleet.ClusterName) (r fleet.Cluster) {
@@ -207,7 +210,7 @@ func (s *stage) loyalClients(name fleet.ClusterName, members []sim.Process) (che
 // Their agents stay paused, so nobody can tell them anything.
 func TestAMajorityThatWasOnlyPausedGoesOnWithItsClients(t *testing.T) {
 	steps := around([]moment{before, after}, "seal", "seal-mirror", "carry")
-	play(t, exposed(fmt.Sprintf(`{name: a, count: %d, THREE}`, len(steps)), `{name: a, generation: any}`), func(s *stage) {
+	play(t, exposed(fmt.Sprintf(`{name: a, count: %d, THREE}`, len(steps)), `{name: a, generation: any}`)+byOperators, func(s *stage) {
 		was, majority := map[fleet.ClusterName]fleet.Cluster{}, map[fleet.ClusterName][]sim.Process{}
 		wakeAt, owner := map[fleet.ClusterName]*traps{}, map[fleet.MirrorID]fleet.ClusterName{}
 		var checks []func()

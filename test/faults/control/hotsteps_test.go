@@ -21,7 +21,7 @@ import (
 // With every voter mirrored, any two machines can be taken again and again.
 const allMirrored = `
 fleet: {rebalance: false, mirror: all, topology: {zones: 4, machinesPerRack: 2, operators: 3}, clusters: [{name: a}]}
-groups: [{name: a, data: 200KB, generation: new}]`
+groups: [{name: a, data: 200KB, generation: new}]` + byOperators
 
 // hotOutage takes a cluster's majority while the survivor is behind, so that it needs a tail. First it
 // takes a keeper, so that a mirror is released and another attached.

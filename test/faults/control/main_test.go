@@ -56,6 +56,7 @@ func runOperator(args []string) (err error) {
 	f.String("peer-zones", "", "")
 	f.DurationVar(&cfg.Lease, "lease", 0, "")
 	f.DurationVar(&cfg.SuspectAfter, "suspect-after", cfg.SuspectAfter, "")
+	wills := f.Bool("wills", true, "")
 	life := f.Duration("certificate-life", pki.DefaultLife, "")
 	if err := f.Parse(args); err != nil {
 		return err
@@ -66,7 +67,7 @@ func runOperator(args []string) (err error) {
 	if cfg.Authority, err = pki.LoadAuthority(*authority); err != nil {
 		return err
 	}
-	cfg.Authority.Life = *life
+	cfg.Authority.Life, cfg.NoWills = *life, !*wills
 	for id, addr := range *peers {
 		cfg.Peers[fleet.OperatorID(id)] = addr
 	}

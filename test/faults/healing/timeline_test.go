@@ -19,6 +19,7 @@ func TestExplainShowsWhereARecoverysTimeWent(t *testing.T) {
 fleet:
   rebalance: false
   clusters: [{name: lost, layout: [z0, z0, z1]}, {name: kept, layout: [z0, z1, z2]}]
+operatorFlags: [--wills=false]
 faults: [{at: 10s, do: kill, target: z0}]
 `, cases{
 		"kept": func(p patient) {

@@ -28,3 +28,27 @@ func TestExplainNamesAnOverrideOnlyForTheVolumesThatOneGaveUp(t *testing.T) {
 	new(globals).showSalvage(&out, e)
 	require.NotContains(t, out.String(), "salvage")
 }
+
+func TestExplainSaysWhatAWillCovers(t *testing.T) {
+	c := fleet.Cluster{UID: "u", Spec: fleet.Spec{Name: "a", Members: 3}, State: fleet.State{Generation: 1, Opened: 1, Phase: fleet.Open}}
+	will := &fleet.Will{Stage: fleet.WillMade, Standbys: []fleet.WillMirror{{Site: fleet.Site{Zone: "z1", Machine: "x"}}, {Site: fleet.Site{Zone: "z2", Machine: "y"}}}}
+	for i, at := range []fleet.Site{{Zone: "z0", Rack: "r0", Machine: "a"}, {Zone: "z0", Rack: "r1", Machine: "b"}, {Zone: "z1", Machine: "c"}} {
+		m := fleet.Member{Volume: fleet.NewVolumeID("a", uint32(i+1)), ID: fleet.NewMemberID(1, uint32(i+1)), Role: fleet.Voter, Machine: at.Machine}
+		c.Members, will.Voters = append(c.Members, m), append(will.Voters, fleet.WillVoter{Volume: m.Volume, Member: m.ID, Site: at})
+	}
+	c.Mirrors = []fleet.Mirror{{ID: "m", Of: c.Identity(c.Members[0]), State: fleet.InForce}}
+	will.Mirrors = []fleet.WillMirror{{ID: "m", Of: "a.1", Site: fleet.Site{Zone: "z2"}}}
+	will.Voters[2].Tenure, will.Heir = "t", c.Identity(c.Members[2]).In(2, 1)
+	shown := func() string {
+		var out strings.Builder
+		showWill(&out, c)
+		return out.String()
+	}
+	require.Empty(t, shown())
+	c.Will = will
+	require.Regexp(t, `if zone z0 is lost, a\.3 on c recovers .* x\W+(and )?y\.`, shown())
+	c.Members[0].Machine = "elsewhere"
+	require.Contains(t, shown(), "out of date")
+	c.StageWill(fleet.WillInEffect)
+	require.Contains(t, shown(), "a.3 on c may be opening generation 2")
+}

@@ -1,6 +1,6 @@
 # Wills
 
-**The product makes no will yet.** The decisions are all in `core`, and the seeded simulation runs them. No agent, keeper or operator makes the calls. The last section lists what remains, in order. Nothing here has been timed.
+Wills are the default path once the fleet's version is 0.2. `--wills=false` on the operators turns them off, for comparison.
 
 ## The problem
 

@@ -55,6 +55,37 @@ func TestAClusterIsExposedUntilAMirrorCoversIt(t *testing.T) {
 	}
 }
 
+func TestAForecastAndTheMetricsCountWills(t *testing.T) {
+	land := terrainOf(viewOf(nil), floorsAt100)
+	site := func(id fleet.MachineID) fleet.Site { return land.machines[id].Site() }
+	c, bare, spread := mirroredOn(twoInZ0("willed"), "z1r1m0", fleet.InForce, 100), mirroredOn(twoInZ0("bare"), "z1r1m0", fleet.InForce, 100), twoInZ0("one zone")
+	spread.Members[2].Machine = "z0r2m0"
+	c.Will = &fleet.Will{
+		Stage: fleet.WillMade, Heir: c.Identity(c.Members[2]).In(2, 1), Mirrors: []fleet.WillMirror{{ID: "m", Of: c.Members[0].Volume, Site: site("z1r1m0")}},
+		Standbys: []fleet.WillMirror{{Site: site("z1r1m1")}, {Site: site("z1r2m0")}},
+	}
+	for _, m := range c.Members {
+		c.Will.Voters = append(c.Will.Voters, fleet.WillVoter{Volume: m.Volume, Member: m.ID, Site: site(m.Machine)})
+	}
+	c.Will.Voters[2].Tenure = "t"
+	records := []fleet.Cluster{c, bare, spread}
+	made, lacking := land.countWills(records)
+	require.Equal(t, []int{1, 1}, []int{made, lacking}, "no will could outlive a zone that has every member")
+
+	var volumes []scheduling.Volume
+	for _, m := range c.Members {
+		volumes = append(volumes, scheduling.Volume{ID: m.Volume, Machine: m.Machine, Status: scheduling.Available})
+	}
+	byWill := func(places ...string) []fleet.ClusterName {
+		f, err := foresee(api.WhatIfRequest{Lose: places}, records[:1], viewOf(nil), nil, ledger.Layout{}, volumes, nil, floorsAt100)
+		require.NoError(t, err)
+		require.Len(t, f.Hot, 1)
+		return f.ByWill
+	}
+	require.Len(t, byWill("z0"), 1)
+	require.Empty(t, byWill("z0", "z1r2"), "a standby is lost too")
+}
+
 func TestAForecastCountsMirrors(t *testing.T) {
 	records := []fleet.Cluster{
 		twoInZ0("bare"), mirroredOn(twoInZ0("covered"), "z1r1m0", fleet.InForce, 100), mirroredOn(twoInZ0("early"), "z1r1m0", fleet.InForce, 101),

@@ -80,6 +80,19 @@ func TestAuditTellsACertificateThatARebuildLostFromOneThatIsMissing(t *testing.T
 	require.Contains(t, Audit(h)[1].Problem, "is of generation 1", "no rebuild explains the gap")
 }
 
+func TestAuditExpectsNoCertificateOfAContestedWill(t *testing.T) {
+	h := history(t)
+	h.Certificates, h.Record.Generation, h.Record.Contested = h.Certificates[:2], 3, []fleet.Generation{3}
+	want := []Finding{{"a", 1, "creation", ""}, {"a", 2, "recovery", ""}, {"a", 3, Contested, ""}}
+	require.Equal(t, want, Audit(h))
+
+	next := caseOf(3, 10, 12, 0)
+	h.Certificates, h.Record.Generation = append(h.Certificates, fleet.Certificate{Generation: 4, Case: next, Origin: *evidence.Judge(next).Origin}), 4
+	require.Equal(t, append(want, Finding{"a", 4, "recovery", ""}), Audit(h))
+	h.Record.Contested = nil
+	require.Contains(t, Audit(h)[2].Problem, "is of generation 2")
+}
+
 func TestAuditKnowsARebuildByTheFirstReleaseFromItsTime(t *testing.T) {
 	h, rebuilt := history(t), noon.Add(time.Minute)
 	h.Record.Openings, h.Certificates[2].At = nil, noon.Add(time.Hour)

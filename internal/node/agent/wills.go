@@ -35,12 +35,14 @@ func callingMachine(ctx context.Context) fleet.MachineID {
 	return fleet.MachineID(rpc.Caller(ctx).Name)
 }
 
+// newTenure has 65 random bits.
+func newTenure() fleet.Tenure { return fleet.Tenure(rand.Text()[:13]) }
+
 // renewTenure ends the volume's tenure, and begins another if a member runs. It needs agent.mu.
 func (s *slot) renewTenure() {
-	const characters = 13 // 65 random bits
 	var next fleet.Tenure
 	if s.proc != nil {
-		next = fleet.Tenure(rand.Text()[:characters])
+		next = newTenure()
 	}
 	s.wills.Renew(next)
 	s.shown = nil
@@ -54,7 +56,10 @@ func (a *agent) survey(ctx context.Context, ref message.VolumeRef) (fleet.Testim
 		return fleet.Testimony{}, err
 	}
 	defer release()
-	a.locked(s.renewTenure)
+	a.locked(func() {
+		s.wills.Survey(newTenure())
+		s.shown = nil
+	})
 	a.announce()
 	return a.testify(ctx, message.TestifyRequest{VolumeRef: ref})
 }

@@ -23,10 +23,13 @@ type ahead struct {
 // mayGoAhead reports whether a look is expected to end in the close of a generation, or the release of a dead keeper's mirror.
 func (l *look) mayGoAhead() bool {
 	r, c := l.r, l.cluster
-	if !r.reconciles || r.paused || r.looked || l.full || c.Phase != fleet.Open || c.Blocked != nil || c.Will != nil {
+	if !r.reconciles || r.paused || r.looked || l.full || c.Phase != fleet.Open || c.Blocked != nil || c.Will.Unsettled() {
 		return false
 	}
 	s := r.survey(c)
+	if c.Will != nil && s.Stricken() { // the word of the will needs the floors
+		return false
+	}
 	return s.ExpectsAlarm() || s.Hurried()
 }
 

@@ -75,11 +75,12 @@ func Audit(h api.History, rebuilds ...time.Time) []Finding {
 		}
 	}
 	// The certificates are read after the record, so they may be ahead of it and never behind.
-	if slices.Contains(h.Record.Contested, h.Record.Generation) {
+	switch {
+	case slices.Contains(h.Record.Contested, h.Record.Generation):
 		contestedThrough(h.Record.Generation)
-	} else if h.Record.SkipTo > h.Record.Generation || slices.ContainsFunc(rebuilds, decided.Before) {
+	case h.Record.SkipTo > h.Record.Generation || slices.ContainsFunc(rebuilds, decided.Before):
 		lostAt(h.Record.Generation)
-	} else if previous.Generation < h.Record.Generation && !h.Record.Inherited {
+	case previous.Generation < h.Record.Generation && !h.Record.Inherited:
 		findings = append(findings, Finding{Cluster: h.Record.Spec.Name, Generation: h.Record.Generation, Kind: "recovery", Problem: "it has no record"})
 	}
 	return findings

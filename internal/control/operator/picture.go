@@ -49,8 +49,8 @@ func (h *hints) publish() {
 		p.listed[i] = m.ID
 		was := last.machines[m.ID]
 		m.Health = cmp.Or(m.Health, h.judge.Verdict().Of(m.Site()))
-		judged = judged || was.Health != m.Health
-		same = same && was.Pace.Slow == m.Pace.Slow && was.ID != "" && was.Silent == m.Silent && was.Suspect == m.Suspect && was.CutOff == m.CutOff && was.Drained == m.Drained && was.Leaving == m.Leaving
+		judged = judged || was.Health != m.Health || was.Pace != m.Pace
+		same = same && was.ID != "" && was.Silent == m.Silent && was.Suspect == m.Suspect && was.CutOff == m.CutOff && was.Drained == m.Drained && was.Leaving == m.Leaving
 		p.machines[m.ID] = m
 		p.zones.Add(m)
 		if m.Silent {

@@ -38,8 +38,8 @@ func (s Signs) AtWorst(now fleet.Uptime) time.Duration {
 
 // Stance is whether a member stands aside. Its zero value is a member that does not.
 type Stance struct {
-	usual Usual
-	seen  fleet.Uptime
+	usualSave, usualWake Usual
+	seen                 fleet.Uptime
 	// lag is as last seen.
 	lag time.Duration
 	// asked is when it last asked the others in this trouble, and askedFor was its lag then.
@@ -53,7 +53,8 @@ type Stance struct {
 // See takes the latest signs.
 func (s *Stance) See(signs Signs, now fleet.Uptime) {
 	s.lag = s.lagOf(signs, now)
-	s.usual, s.seen = s.usual.After(signs.Saves.Typical(now), now.Sub(s.seen)), now
+	s.usualSave = s.usualSave.After(signs.Saves.Typical(now), now.Sub(s.seen))
+	s.usualWake, s.seen = s.usualWake.After(signs.Wakes.Typical(now), now.Sub(s.seen)), now
 	if s.lag > 0 && s.Aside(now) {
 		s.until = now.Add(s.rest)
 	}
@@ -65,11 +66,16 @@ func (s *Stance) See(signs Signs, now fleet.Uptime) {
 func (s *Stance) lagOf(signs Signs, now fleet.Uptime) time.Duration {
 	// The machine's syncs speak for a member that has made too few of its own, or has never known better ones.
 	saves := min(signs.Warning.Sync, signs.Saves.Typical(now))
-	if lasting := signs.Saves.Lasting(now); s.usual.ExceededBy(lasting) {
+	if lasting := signs.Saves.Lasting(now); s.usualSave.ExceededBy(lasting) {
 		saves = lasting
 	}
-	lag := saves + signs.Warning.Delay
-	forCore := max(signs.Wakes.Worst(now), signs.Warning.Delay)
+	// Its agent sees a starved machine sooner, but can't see a process that is starved alone.
+	delay := signs.Warning.Delay
+	if lasting := signs.Wakes.Lasting(now); s.usualWake.ExceededBy(lasting) {
+		delay = max(delay, lasting)
+	}
+	lag := saves + delay
+	forCore := max(signs.Wakes.Worst(now), delay)
 	starved := signs.Warning.Delay > 0 && !signs.Warning.Crowded
 	ownDoing := signs.CPU >= busyMember && !starved && !Slower(lag, forCore)
 	if lag < LeastWait || ownDoing {

@@ -100,6 +100,17 @@ func TestAMemberThatIsSlowFromItsOwnLoadStays(t *testing.T) {
 	require.Positive(t, l.save(30*ms, time.Second), "its disk is slow, and it waits for no core")
 }
 
+func TestAMemberThatIsStarvedAloneNeedsNoWarning(t *testing.T) {
+	for cpu, moves := range map[Percent]bool{5: true, 90: false} {
+		l := newLeader()
+		l.signs.CPU = cpu
+		l.now = waitInTurn(l.signs.Wakes, l.now, ms/10, 50*ms, time.Second)
+		require.Zero(t, l.save(ms, ms))
+		l.now = waitInTurn(l.signs.Wakes, l.now, 50*ms, 50*ms, 400*ms)
+		require.Equal(t, moves, l.save(ms, ms) > 0)
+	}
+}
+
 func TestAnHeirNeedsAQuickMajority(t *testing.T) {
 	quick, slow := func(id fleet.MemberID) Peer { return Peer{ID: id, Lag: ms} }, Peer{ID: 9, Lag: 20 * ms}
 	for name, c := range map[string]struct {

@@ -22,7 +22,9 @@ import (
 const (
 	// For watchFor after a long wait, a member looks at its own speed every weighEvery, since the next wait may be longer still.
 	weighEvery, watchFor = strain.Slice / 2, 3 * strain.Slice
-	// A leader that steps aside first gives its own clients up to drainWait to get their answers.
+	// A timer that is lateWake late is such a wait. Less would have every leader on a crowded machine look closely.
+	lateWake = 5 * strain.LeastWait
+	// A leader that steps aside first gives its own clients the time of two saves to get their answers, up to drainWait.
 	drainWait = 2 * strain.Slice
 )
 
@@ -76,11 +78,13 @@ func (m *member) stepAsideIfSlow(ctx context.Context) {
 		if time.Since(doubted) < watchFor && m.isInTheWay() {
 			pause = weighEvery
 		}
+		due := api.Now().Add(pause)
 		select {
 		case <-m.aside.doubt:
 			doubted = time.Now()
 			pace.Sleep(ctx, time.Until(cpu.looked.Add(weighEvery)))
 		case <-time.After(pause):
+			m.node.port.ticks.wakes.endSince(due)
 		case <-ctx.Done():
 			return
 		}
@@ -106,7 +110,7 @@ func (m *member) stepAsideIfSlow(ctx context.Context) {
 // giveUpLead lets the member's own calls end first. Each would otherwise wait for more of its saves: one for the new term,
 // and others if its entry had to be proposed again. Calls at the other members need none of those.
 func (m *member) giveUpLead(ctx context.Context, heir fleet.MemberID) {
-	draining, cancel := context.WithTimeout(ctx, drainWait)
+	draining, cancel := context.WithTimeout(ctx, min(2*m.signs(api.Now()).Saves.Worst(api.Now()), drainWait))
 	defer cancel()
 	_ = pace.Poll(draining, func() (bool, error) { return m.calls.Load() == 0, nil }) // or else they take longer
 	if _, err := m.handOver(ctx, message.HandOverRequest{Identity: m.node.identity(), To: heir}); err != nil {

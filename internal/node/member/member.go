@@ -203,6 +203,7 @@ func open(c Config) (*member, error) {
 		keepers: rpc.NewLinkClient(creds, pki.Agent), replies: newReplies(),
 	}
 	m.aside.doubt = make(chan struct{}, 1)
+	m.node.port.ticks.wakes.doubt, m.node.port.ticks.wakes.long = m.aside.doubt, lateWake
 	m.manifest.Store(&manifest)
 	m.node.port.share.open()
 	m.others = peering.Others{Client: rpc.NewClient(creds, pki.Member), Self: m.node.identity, Membership: m.node.membership}

@@ -12,6 +12,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
+	"requorum/internal/core/strain"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/node/promised"
@@ -27,7 +28,7 @@ func (m *member) alignMirrors(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	log.saves.long = m.aside.doubt
+	log.saves.doubt, log.saves.long = m.aside.doubt, strain.LeastWait
 	log.note = promised.Note{Path: m.Promises, Of: m.Identity}
 	log.note.Raise(fleet.PromiseOf(log.hard.Term, log.hard.Vote, log.last)) // it can acknowledge those with no save
 	log.tally = &m.intake.Tally

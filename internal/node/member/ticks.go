@@ -23,7 +23,7 @@ type ticks struct {
 	// every is a time.Duration, and stirred an api.Uptime.
 	every, stirred atomic.Int64
 	hurry          chan struct{}
-	// wakes times how late each tick is, which shows whether the process gets a core.
+	// wakes times how late its timers are, which shows whether the process gets a core.
 	wakes timedWaits
 	// seen is used only by paceTicks.
 	seen standing

@@ -2,6 +2,7 @@ package member
 
 import (
 	"sync"
+	"time"
 
 	"requorum/internal/core/strain"
 	"requorum/internal/node/pace"
@@ -10,8 +11,9 @@ import (
 
 // timedWaits times waits of one kind, which come one at a time.
 type timedWaits struct {
-	// long, if set, is signalled after each wait that could count as slow.
-	long chan<- struct{}
+	// doubt, if set, is signalled after each wait that is long.
+	doubt chan<- struct{}
+	long  time.Duration
 
 	mu    sync.Mutex
 	ended strain.Waits
@@ -34,8 +36,8 @@ func (w *timedWaits) endSince(began api.Uptime) {
 	defer w.mu.Unlock()
 	w.ended.Add(min(began, now), now)
 	w.began = 0
-	if now.Sub(began) >= strain.LeastWait {
-		pace.Signal(w.long)
+	if now.Sub(began) >= w.long {
+		pace.Signal(w.doubt)
 	}
 }
 

@@ -15,6 +15,7 @@ var stageMeanings = map[fleet.Stage]string{
 	fleet.StageLastHeard: "the lost machines were last heard",
 	fleet.StageVerdict:   "the operators took their rack or zone for down",
 	fleet.StageInvoked:   "the ledger had put its will in effect",
+	fleet.StageAlarmed:   "its heir had missed the majority too",
 	fleet.StageLooked:    "the survivors had been read, and showed no quorum",
 	fleet.StageClosed:    "the ledger had closed the old generation",
 	fleet.StageSealed:    "enough copies had been sealed and read",

@@ -180,7 +180,7 @@ func (c *crew) hire(r *fleet.Cluster) {
 	start, errand := reconcile.Start{}, c.o.heralds.outcome(r)
 	if errand != nil {
 		start.Heir = errand.reply
-		w.noteWord(r, errand.sent, errand.answered)
+		w.noteWord(r, errand.sent, errand.answered, errand.reply.Ends)
 	}
 	work := func() {
 		w.run(c.ctx, start)

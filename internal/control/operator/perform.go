@@ -208,7 +208,7 @@ func (w *worker) stepEnded(ctx context.Context, e reconcile.StepEnded) {
 		return
 	}
 	if e.Step.Word != nil {
-		w.noteWord(&e.Record.Cluster, time.Now().Add(-e.Took), time.Now())
+		w.noteWord(&e.Record.Cluster, time.Now().Add(-e.Took), time.Now(), nil)
 	}
 	if e.Step.Renew {
 		if !w.rejoinAwaited || e.Step.Volume != e.Record.Origin.Source { // the rejoins that nobody waits for go after that one

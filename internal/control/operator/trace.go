@@ -46,10 +46,16 @@ func (w *worker) noteStage(before, after *fleet.Cluster, decidedAt time.Time) {
 	}
 }
 
-// noteWord takes when the word of a will was sent, and when the heir first answered.
-func (w *worker) noteWord(c *fleet.Cluster, sent, answered time.Time) {
+// noteWord takes when the word of a will was sent, and when the heir first answered. heirs has the stages
+// that the heir timed, if it has said.
+func (w *worker) noteWord(c *fleet.Cluster, sent, answered time.Time, heirs map[fleet.Stage]time.Duration) {
 	if w.stages[fleet.StageInvoked].IsZero() && c.Will.At(fleet.WillInEffect) {
 		w.stages = stages{fleet.StageInvoked: sent, fleet.StageServing: answered}
+		for stage, after := range heirs {
+			if at := sent.Add(after); at.Before(answered) { // or else it had the word from somebody else first
+				w.stages[stage] = at
+			}
+		}
 		w.noteLoss(c, sent)
 	}
 }

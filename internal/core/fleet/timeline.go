@@ -11,9 +11,11 @@ const (
 	StageLastHeard Stage = "last heard"
 	// StageVerdict is when the operators took a rack or zone of the cluster's for down. A recovery from lesser faults has none.
 	StageVerdict Stage = "verdict"
-	// StageInvoked is when the ledger had put the cluster's will in effect. Such a recovery has only two more stages, and
-	// it serves before the ledger has the opening.
+	// StageInvoked is when the ledger had put the cluster's will in effect. Such a recovery has no look, close or decision
+	// of an operator's, and it serves before the ledger has the opening.
 	StageInvoked Stage = "will in effect"
+	// StageAlarmed is when the heir had the word, and its member had missed the majority too.
+	StageAlarmed Stage = "alarm"
 	// StageLooked is when the operator had read the survivors, and decided to close the generation.
 	StageLooked Stage = "looked"
 	// StageClosed is when the ledger had that.
@@ -31,7 +33,7 @@ const (
 )
 
 // Stages has them in order.
-var Stages = []Stage{StageLastHeard, StageVerdict, StageInvoked, StageLooked, StageClosed, StageSealed, StageDecided, StageStarted, StageOpened, StageServing}
+var Stages = []Stage{StageLastHeard, StageVerdict, StageInvoked, StageAlarmed, StageLooked, StageClosed, StageSealed, StageDecided, StageStarted, StageOpened, StageServing}
 
 // Timeline says when each stage of one recovery ended, by the clock of the operator that finished it. It lacks any stage
 // that another operator saw to. No decision rests on it.

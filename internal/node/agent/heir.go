@@ -41,6 +41,9 @@ type heirRun struct {
 	will *fleet.Will
 	// ended is closed once the reply is final.
 	ended chan struct{}
+	// heard is when the word came, and ends has how long after that each stage ended.
+	heard time.Time
+	ends  map[fleet.Stage]time.Duration
 }
 
 // useHeir returns the slot of the heir that a word names.
@@ -53,6 +56,7 @@ func (a *agent) useHeir(word message.Word) (s *slot, release func(), _ error) {
 
 // hearWord answers once the heir has opened, or never will.
 func (a *agent) hearWord(ctx context.Context, word message.Word) (reply message.HeirReply, _ error) {
+	heard := time.Now()
 	hurry()
 	s, release, err := a.useHeir(word)
 	if err != nil {
@@ -61,26 +65,29 @@ func (a *agent) hearWord(ctx context.Context, word message.Word) (reply message.
 	defer release()
 	a.awaitAlarm(s, word)
 	var r *heir.Recovery
-	var ended chan struct{}
+	var run *heirRun
 	a.locked(func() {
 		var begun bool
 		if r, begun = s.wills.Hear(word, s.alarmed()); begun {
-			s.inheriting = &heirRun{Recovery: r, a: a, s: s, word: word, will: word.Record.Will, ended: make(chan struct{})}
+			s.inheriting = &heirRun{Recovery: r, a: a, s: s, word: word, will: word.Record.Will, ended: make(chan struct{}), heard: heard}
 			s.users++
 			go s.inheriting.run()
 		}
 		if s.inheriting != nil && s.inheriting.Recovery == r {
-			ended = s.inheriting.ended
+			run = s.inheriting
 		}
 	})
-	if ended != nil {
+	var ends map[fleet.Stage]time.Duration
+	if run != nil {
 		select {
-		case <-ended:
+		case <-run.ended:
+			ends = run.ends
 		case <-ctx.Done():
 			return reply, ctx.Err()
 		}
 	}
 	a.locked(func() { reply = r.Reply() })
+	reply.Ends = ends
 	return reply, nil
 }
 
@@ -116,7 +123,7 @@ func (a *agent) awaitAlarm(s *slot, word message.Word) {
 
 // run does not depend on whoever brought the word.
 func (r *heirRun) run() {
-	a, began := r.a, time.Now()
+	a := r.a
 	ctx, cancel := context.WithTimeout(a.life, heir.Patience)
 	defer cancel()
 	err := r.recover(ctx)
@@ -133,16 +140,18 @@ func (r *heirRun) run() {
 	if err != nil {
 		slog.Warn("the heir has stopped", "volume", r.s.id, "will", r.will.ID, "why", err)
 	} else {
-		slog.Info("opened under the will", "volume", r.s.id, "generation", r.will.Heir.Generation(), "took", time.Since(began))
+		slog.Info("opened under the will", "volume", r.s.id, "generation", r.will.Heir.Generation(), "took", time.Since(r.heard))
 	}
 }
 
 func (r *heirRun) recover(ctx context.Context) error {
+	r.ends = map[fleet.Stage]time.Duration{fleet.StageAlarmed: time.Since(r.heard)}
 	r.a.reached("will: heard")
 	carry, err := r.gather(ctx)
 	if err != nil {
 		return err
 	}
+	r.ends[fleet.StageSealed] = time.Since(r.heard)
 	r.a.reached("will: decided")
 	if len(carry.Origin.Tail) > 0 {
 		if err := insist(ctx, func() error { return r.fetchTail(ctx, carry.Origin.Tail) }); err != nil {
@@ -157,6 +166,7 @@ func (r *heirRun) recover(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.ends[fleet.StageStarted] = time.Since(r.heard)
 	r.a.reached("will: carried")
 	for !r.open(state) {
 		if err := r.stopped(); err != nil {

@@ -70,6 +70,9 @@ func (c Cluster) lengths(last fleet.Stage) map[fleet.Stage]Seconds {
 		if slices.Contains(fleet.Stages, stage) {
 			at = min(at, c.firstOutage())
 		}
+		if _, byWill := c.end(fleet.StageInvoked); byWill && stage == fleet.StageOpened {
+			continue // an heir serves before it is on record
+		}
 		if had && at != Never {
 			lengths[stage], before = max(0, at-before), max(at, before)
 		}
@@ -119,6 +122,7 @@ func PhasesOf(clusters []Cluster) (phases []Phase) {
 // waitsFor says whom a cluster waits for in each stage before its first write.
 var waitsFor = map[fleet.Stage]string{
 	fleet.StageVerdict: "the verdict",
+	fleet.StageAlarmed: "the heir's alarm",
 	fleet.StageLooked:  "the alarm and the first look",
 	fleet.StageInvoked: "the ledger", fleet.StageClosed: "the ledger", fleet.StageDecided: "the ledger", fleet.StageOpened: "the ledger",
 	fleet.StageSealed: "members and keepers", fleet.StageStarted: "members and keepers", fleet.StageServing: "members and keepers",

@@ -24,13 +24,8 @@ import (
 //
 // No operator and no ledger is on that path. After any failure the heir only stops, and an operator contests the will.
 
-const (
-	// alarmPatience is how long a word waits for the member to miss its majority. A member checks for itself that its
-	// peers are silent, and the word may come before it has.
-	alarmPatience = 250 * time.Millisecond
-	// heirRetry is how soon a call that got no answer is made again.
-	heirRetry = 50 * time.Millisecond
-)
+// heirRetry is how soon a call that got no answer is made again.
+const heirRetry = 50 * time.Millisecond
 
 // heirRun makes the calls of one recovery. agent.mu guards the Recovery.
 type heirRun struct {
@@ -63,12 +58,12 @@ func (a *agent) hearWord(ctx context.Context, word message.Word) (reply message.
 		return reply, err
 	}
 	defer release()
-	a.awaitAlarm(s, word)
+	alarm := a.awaitAlarm(s, word)
 	var r *heir.Recovery
 	var run *heirRun
 	a.locked(func() {
 		var begun bool
-		if r, begun = s.wills.Hear(word, s.alarmed()); begun {
+		if r, begun = s.wills.Hear(word, alarm); begun {
 			s.inheriting = &heirRun{Recovery: r, a: a, s: s, word: word, will: word.Record.Will, ended: make(chan struct{}), heard: heard}
 			s.users++
 			go s.inheriting.run()
@@ -89,36 +84,6 @@ func (a *agent) hearWord(ctx context.Context, word message.Word) (reply message.
 	a.locked(func() { reply = r.Reply() })
 	reply.Ends = ends
 	return reply, nil
-}
-
-// alarmed reports whether the volume's member says that it hears no majority. It needs agent.mu.
-func (s *slot) alarmed() bool {
-	return s.proc != nil && s.proc.state.Alarm && time.Since(s.proc.heard) < silentAfter
-}
-
-// awaitAlarm returns at once unless the will would be declined for want of the alarm. The word may have overtaken the
-// news of what is down, so the member is told whom to look for.
-func (a *agent) awaitAlarm(s *slot, word message.Word) {
-	limit := time.NewTimer(alarmPatience)
-	defer limit.Stop()
-	for told := false; ; told = true {
-		var news <-chan struct{}
-		a.locked(func() {
-			if s.wills.Awaits(word) && !s.alarmed() {
-				news = s.proc.nextState() // there is no tenure without a process
-			}
-		})
-		if news == nil {
-			return
-		} else if !told {
-			a.tellMembers(map[fleet.VolumeID]message.Down{s.id: {Members: word.Record.Will.Exposed()}})
-		}
-		select {
-		case <-news:
-		case <-limit.C:
-			return
-		}
-	}
 }
 
 // run does not depend on whoever brought the word.

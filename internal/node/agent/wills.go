@@ -27,6 +27,7 @@ func (a *agent) willRoutes(mux *http.ServeMux) {
 		return rpc.None{}, a.keeper.AdmitHeir(ctx, id, callingMachine(ctx))
 	})
 	api.SealMirrorForHeir.Handle(mux, a.sealMirrorForHeir)
+	api.AwaitAlarm.Handle(mux, a.watchAlarm)
 	api.FreezeForHeir.Handle(mux, a.freezeForHeir)
 	api.ReadTailForHeir.HandleStream(mux, a.readTailForHeir)
 }

@@ -31,6 +31,8 @@ var (
 var (
 	// ExpectHeir changes nothing. It has a mirror's keeper learn now whether the caller may seal that mirror.
 	ExpectHeir = rpc.New[fleet.MirrorID, rpc.None]("keeper/expect-heir", pki.Agent)
+	// AwaitAlarm reports whether a survivor hears no majority. It holds its answer for a moment, in case that comes about.
+	AwaitAlarm = rpc.New[AlarmRequest, bool]("agent/await-alarm", pki.Agent)
 	// SealMirrorForHeir is TestifyMirror with a seal, and FreezeForHeir is Testify with a seal that spares the process.
 	SealMirrorForHeir = rpc.New[fleet.MirrorID, fleet.MirrorTestimony]("keeper/seal-for-heir", pki.Agent)
 	FreezeForHeir     = rpc.New[message.TestifyRequest, fleet.Testimony]("agent/freeze-for-heir", pki.Agent)
@@ -40,6 +42,13 @@ var (
 
 // DialKeepers has a member connect to the agents at those addresses, so that its next link to each needs no handshake.
 var DialKeepers = rpc.New[[]string, rpc.None]("member/dial-keepers", pki.Agent)
+
+// AlarmRequest names a survivor, and the members that are said to be down.
+type AlarmRequest struct {
+	Volume fleet.VolumeID   `json:"volume"`
+	Tenure fleet.Tenure     `json:"tenure"`
+	Down   []fleet.MemberID `json:"down"`
+}
 
 // HeirsTailRequest names a stretch of one cluster's history. Tenure is that of its volume, if it is on one.
 type HeirsTailRequest struct {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"hash/crc32"
 	"slices"
 	"time"
 )
@@ -62,6 +63,10 @@ type WillVoter struct {
 	// Tenure is set for the voters outside the place that holds the majority. The heir is one, and asks only these to testify.
 	Tenure Tenure `json:"tenure,omitempty"`
 }
+
+// HeirOrder ranks the survivors of a cluster when nothing else tells them apart. The first becomes the heir, and gateways send
+// their clients to it from the start, so that those wait for no other member. It is a hash, which spreads heirs over the zones.
+func (a Address) HeirOrder() int { return int(crc32.ChecksumIEEE([]byte(a.Peer))) }
 
 // WillMirror is a mirror in force, or a standby, and where its keeper is.
 type WillMirror struct {

@@ -120,7 +120,9 @@ func (p *planner) draft(tenureOf func(fleet.Member) (fleet.Tenure, fleet.Starts)
 	for _, m := range c.InForce(c.Generation) {
 		w.Mirrors = append(w.Mirrors, fleet.WillMirror{ID: m.ID, Of: m.Of.Volume, Site: p.Machines[m.Keeper].Site()})
 	}
-	heir := c.Identity(slices.MinFunc(survivors, func(a, b fleet.Member) int { return cmp.Or(p.byPace(a, b), p.byCalls(a, b)) }))
+	heir := c.Identity(slices.MinFunc(survivors, func(a, b fleet.Member) int {
+		return cmp.Or(p.byPace(a, b), p.byCalls(a, b), cmp.Compare(a.Address.HeirOrder(), b.Address.HeirOrder()))
+	}))
 	w.Heir = heir.In(c.NextGeneration(), heir.LineageOf())
 	taken := []fleet.Site{w.Voter(heir.Volume).Site}
 	for _, suffix := range []fleet.MirrorID{"a", "b"} {

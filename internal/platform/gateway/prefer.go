@@ -60,16 +60,23 @@ func rankOf(zone, own fleet.Zone, all []fleet.Zone) rank {
 }
 
 // best returns the best placed of the members that are ready, or failing that of those that are slow or just back.
-// Among equals that is the leader, where a write takes a round trip less, unless the cluster has a crowd. It reports
-// whether some member has yet to say anything. It needs mu.
+// Among equals that is the leader, where a write takes a round trip less, and then the survivor that would be the
+// heir of a will, unless the cluster has a crowd. It reports whether some member has yet to say anything. It needs mu.
 func (p *pool) best() (best []fleet.Address, unheard bool) {
 	var bar []int
+	few, exposed := p.clients <= crowd, false
+	for _, b := range p.backends {
+		exposed = exposed || b.rank == withMajority
+	}
 	for address, b := range p.backends {
 		unheard = unheard || b.readiness == 0 && !b.missed
 		if b.missed || !b.ready(p.now) && !b.slow(p.now) {
 			continue
 		}
-		cost := []int{costOf(!b.trusted(p.now)), int(b.rank), costOf(!b.leads && p.clients <= crowd)}
+		cost := []int{costOf(!b.trusted(p.now)), int(b.rank), costOf(!b.leads && few), 0}
+		if few && exposed && b.rank != withMajority {
+			cost[len(cost)-1] = address.HeirOrder()
+		}
 		if bar == nil || slices.Compare(cost, bar) < 0 {
 			best, bar = nil, cost
 		}

@@ -66,7 +66,7 @@ func TestClientsGoToTheirOwnZoneOrElseOutsideTheMajoritys(t *testing.T) {
 		{"b", []fleet.Zone{"a", "b", "c"}, []string{"1"}},
 		{"a", []fleet.Zone{"a", "a", "b"}, []string{"0", "1"}},
 		{"c", []fleet.Zone{"a", "a", "b"}, []string{"2"}},
-		{"", []fleet.Zone{"a", "a", "a", "b", "c"}, []string{"3", "4"}},
+		{"", []fleet.Zone{"a", "a", "a", "b", "c"}, []string{"3"}}, // of the survivors, the heir
 		{"", []fleet.Zone{"a", "b", "c"}, []string{"0", "1", "2"}},
 		{"b", []fleet.Zone{"a", "a", "a"}, []string{"0", "1", "2"}},
 	} {

@@ -177,11 +177,15 @@ func (r *Recovery) decide(now time.Time) *message.CarryRequest {
 		return nil
 	}
 	r.certificate = &certificate
-	carry := &message.CarryRequest{From: heir.Identity, To: r.will.Heir, Origin: certificate.Origin}
-	for _, s := range r.will.StandbyMirrors() {
-		carry.Mirrors.Waits = append(carry.Mirrors.Waits, fleet.MirrorLink{ID: s.ID, Keeper: s.Keeper, Address: r.word.Agents[s.Keeper]})
+	return &message.CarryRequest{From: heir.Identity, To: r.will.Heir, Origin: certificate.Origin, Mirrors: Standbys(r.will, r.word.Agents)}
+}
+
+// Standbys returns the mirrors that a will's heir is carried with, given the addresses of their keepers.
+func Standbys(will *fleet.Will, agents map[fleet.MachineID]string) (notes fleet.MirrorNotes) {
+	for _, s := range will.StandbyMirrors() {
+		notes.Waits = append(notes.Waits, fleet.MirrorLink{ID: s.ID, Keeper: s.Keeper, Address: agents[s.Keeper]})
 	}
-	return carry
+	return notes
 }
 
 // Leads takes the state of the heir's process after its carry, and reports whether its gate opens now. The machine's

@@ -7,6 +7,7 @@ import (
 
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/heir"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -52,11 +53,8 @@ func (a *agent) dialAhead(s *slot, down message.Down) {
 		return
 	}
 	shown.dialled = time.Now()
-	var keepers []string
-	for _, standby := range shown.will.Standbys {
-		keepers = append(keepers, shown.agents[standby.Site.Machine])
-	}
-	a.tryAside(func(ctx context.Context) { _, _ = api.DialKeepers.Call(ctx, a.members, control, keepers) })
+	next := message.MirrorsRequest{Identity: shown.will.Heir, Notes: heir.Standbys(shown.will, shown.agents)}
+	a.tryAside(func(ctx context.Context) { _, _ = api.PrepareCarry.Call(ctx, a.members, control, next) })
 	for _, voter := range spared {
 		if machine := voter.Site.Machine; voter.Tenure != "" && machine != a.machine {
 			a.tryAside(func(ctx context.Context) { _ = rpc.Connect(ctx, a.sharer.client, shown.agents[machine]) })

@@ -1,15 +1,21 @@
 package member
 
 import (
+	"context"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/node/threads"
+	"requorum/internal/node/volume"
+	"requorum/internal/wire/rpc"
 )
 
 // bracedGCPercent keeps a collection, which takes a quiet member's only core for tens of milliseconds, out of an election or a recovery.
@@ -29,8 +35,34 @@ func (m *member) brace(falling []fleet.MemberID) {
 	threads.StandBack(spared)
 	if !enough {
 		go addCarryCores()
+		go m.prepareFreeze()
 	}
 	collectLess()
+}
+
+// prepareFreeze takes a sync off the freeze that is likely to come. After a failure the freeze only makes that sync itself.
+func (m *member) prepareFreeze() {
+	if now := m.manifest.Load(); !now.Sealed() {
+		_ = m.lock.Prepare(volume.ForFreeze, now.Seal(now.Identity.Generation()))
+	}
+}
+
+// prepareCarry is for an heir, which knows its next generation and that one's mirrors. It connects to their keepers, and
+// takes a sync off the carry.
+func (m *member) prepareCarry(ctx context.Context, req message.MirrorsRequest) (rpc.None, error) {
+	var preparing errgroup.Group
+	for _, link := range req.Notes.Waits {
+		preparing.Go(func() error { return rpc.Connect(ctx, m.keepers, link.Address) })
+	}
+	preparing.Go(func() error {
+		now := m.manifest.Load()
+		next, refusal := now.Seal(now.Identity.Generation()).Carry(now.Identity, req.Identity, req.Notes)
+		if refusal != nil {
+			return refusal
+		}
+		return m.lock.Prepare(volume.ForCarry, next)
+	})
+	return rpc.None{}, preparing.Wait()
 }
 
 // collectLess applies bracedGCPercent for a second.

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/mirror"
@@ -18,7 +16,6 @@ import (
 	"requorum/internal/node/promised"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
-	"requorum/internal/wire/rpc"
 )
 
 // alignMirrors puts the log behind the mirrors that the volume notes, and returns when each holds what
@@ -71,15 +68,6 @@ func (m *member) proveToAlign() error {
 
 func (m *member) dialKeeper(ctx context.Context, address string, ref mirror.Ref) (io.ReadWriteCloser, error) {
 	return api.KeeperLink.Link(ctx, m.keepers, address, ref)
-}
-
-// dialKeepers is for an heir, which will soon need a link to each of its standbys.
-func (m *member) dialKeepers(ctx context.Context, addresses []string) (rpc.None, error) {
-	var dialling errgroup.Group
-	for _, address := range addresses {
-		dialling.Go(func() error { return rpc.Connect(ctx, m.keepers, address) })
-	}
-	return rpc.None{}, dialling.Wait()
 }
 
 // mirrors describes those that the volume notes.

@@ -21,6 +21,8 @@ type Lock struct {
 	file *os.File
 	// updating orders the changes that a member makes.
 	updating sync.Mutex
+	// prepared has the text that Prepare has synced in each of its files.
+	prepared [len(preparedNames)][]byte
 }
 
 // TryLock takes a volume's lock. It is refused as Empty if there is no such directory, and as Busy
@@ -98,7 +100,9 @@ func (l *Lock) Write(m Manifest) error {
 	if len(text) > maxManifestBytes {
 		return fleet.Refuse(fleet.Invalid, "a manifest is limited to %d bytes, and %d mirrors would take %d", maxManifestBytes, len(m.Mirrors.Waits), len(text))
 	}
-	if err := overwrite(spare, text); err != nil {
+	if ready, found := l.takePrepared(text); found {
+		spare = ready
+	} else if err := overwrite(spare, text); err != nil {
 		return err
 	}
 	err := unix.Renameat2(unix.AT_FDCWD, spare, unix.AT_FDCWD, path, unix.RENAME_EXCHANGE)

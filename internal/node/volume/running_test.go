@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,5 +59,37 @@ func TestAManifestIsNeverOverwrittenInPlace(t *testing.T) {
 		found, fault := volume.Read(dir)
 		require.Nil(t, fault)
 		require.True(t, want.Equal(found))
+	}
+}
+
+func TestAPreparedManifestCountsOnlyOnceItIsWrittenAndOnlyIfItIsStillThere(t *testing.T) {
+	freeze := func(m volume.Manifest) (volume.Manifest, *fleet.Refusal) { return m.Freeze(id, 2) }
+	for name, c := range map[string]struct {
+		prepared volume.Manifest
+		spoiled  bool
+		used     bool
+	}{
+		"as it was prepared":   {prepared: sample.Seal(2), used: true},
+		"another was prepared": {prepared: sample.Seal(3)},
+		"its file is spoiled":  {prepared: sample.Seal(2), spoiled: true},
+	} {
+		dir, lock := written(t, sample)
+		require.NoError(t, lock.Prepare(volume.ForFreeze, c.prepared))
+		found, _ := volume.Read(dir)
+		require.Equal(t, sample, found, name)
+		path := filepath.Join(dir, ".manifest.freeze")
+		if c.spoiled {
+			require.NoError(t, os.Truncate(path, 5))
+		}
+		prepared, err := os.Stat(path)
+		require.NoError(t, err)
+
+		_, err = lock.Update(freeze)
+		require.NoError(t, err)
+		found, _ = volume.Read(dir)
+		require.Equal(t, sample.Seal(2), found, name)
+		now, err := os.Stat(volume.ManifestPath(dir))
+		require.NoError(t, err)
+		require.Equal(t, c.used, os.SameFile(prepared, now), name)
 	}
 }

@@ -40,8 +40,8 @@ var (
 	ReadTailForHeir = rpc.New[HeirsTailRequest, rpc.None]("agent/read-tail-for-heir", pki.Agent)
 )
 
-// DialKeepers has a member connect to the agents at those addresses, so that its next link to each needs no handshake.
-var DialKeepers = rpc.New[[]string, rpc.None]("member/dial-keepers", pki.Agent)
+// PrepareCarry tells a member what it may soon be carried as, and with which mirrors. It changes nothing that counts.
+var PrepareCarry = rpc.New[message.MirrorsRequest, rpc.None]("member/prepare-carry", pki.Agent)
 
 // AlarmRequest names a survivor, and the members that are said to be down.
 type AlarmRequest struct {

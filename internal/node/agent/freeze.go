@@ -81,10 +81,13 @@ func (a *agent) carry(ctx context.Context, req message.CarryRequest) (message.Me
 		return message.MemberState{}, err
 	}
 	defer release()
-	return inTurn(ctx, a, s, false, func() (message.MemberState, error) { return a.carryInTurn(s, req) })
+	return inTurn(ctx, a, s, false, func() (message.MemberState, error) { return a.carryInTurn(s, req, a.notes.keep) })
 }
 
-func (a *agent) carryInTurn(s *slot, req message.CarryRequest) (state message.MemberState, err error) {
+// noteTaker is notes.keep or notes.keepLater.
+type noteTaker = func(fleet.Identity, fleet.MirrorNotes) (fleet.MirrorNotes, error)
+
+func (a *agent) carryInTurn(s *slot, req message.CarryRequest, note noteTaker) (state message.MemberState, err error) {
 	began := time.Now()
 	var p *process
 	var was fleet.Identity
@@ -104,7 +107,7 @@ func (a *agent) carryInTurn(s *slot, req message.CarryRequest) (state message.Me
 		return state, refusal
 	}
 	defer a.locked(func() { p.entering = 0 })
-	if req.Mirrors, err = a.notes.keep(req.To, req.Mirrors); err != nil {
+	if req.Mirrors, err = note(req.To, req.Mirrors); err != nil {
 		return state, err
 	}
 	a.reached("carry: noted")

@@ -127,7 +127,7 @@ func (r *heirRun) recover(ctx context.Context) error {
 	if err := r.stopped(); err != nil {
 		return err
 	}
-	state, err := r.a.carry(ctx, *carry)
+	state, err := inTurn(ctx, r.a, r.s, false, func() (message.MemberState, error) { return r.a.carryInTurn(r.s, *carry, r.a.notes.keepLater) })
 	if err != nil {
 		return err
 	}

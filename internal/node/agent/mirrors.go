@@ -82,17 +82,7 @@ func loadNotes(path string, owner fleet.MachineID) (*notes, error) {
 // keep adds to a member's notes, and returns all that it may now be told. That is only the releases if
 // they could not be saved: a full disk here must not keep a member waiting for a dead keeper.
 func (n *notes) keep(id fleet.Identity, more fleet.MirrorNotes) (fleet.MirrorNotes, error) {
-	n.mu.Lock()
-	was := n.ofLocked(id)
-	all := was.Merge(more)
-	if !all.Equal(was) {
-		// Its earlier generations are sealed, and never start again.
-		kept := append(slices.DeleteFunc(n.value, func(old noted) bool {
-			return old.Identity == id || refOf(old.Identity) == refOf(id) && old.Identity.Generation() < id.Generation()
-		}), noted{id, all})
-		n.value, n.dirty = kept[max(len(kept)-maxNoted, 0):], true
-	}
-	n.mu.Unlock()
+	was, all := n.add(id, more)
 	if len(all.Waits) == 0 && len(was.Waits) == 0 {
 		return all, nil // most members have no mirror, and need not wait for another's save
 	}
@@ -100,6 +90,29 @@ func (n *notes) keep(id fleet.Identity, more fleet.MirrorNotes) (fleet.MirrorNot
 		return fleet.MirrorNotes{Released: all.Released}, err
 	}
 	return all, nil
+}
+
+// keepLater is keep for an heir's standbys, and leaves the save to the agent's beat. The first manifest of the heir's
+// generation names them, so there is none that could be put back and lack them.
+func (n *notes) keepLater(id fleet.Identity, standbys fleet.MirrorNotes) (fleet.MirrorNotes, error) {
+	_, all := n.add(id, standbys)
+	return all, nil
+}
+
+// add takes effect at once, and is durable after the next save.
+func (n *notes) add(id fleet.Identity, more fleet.MirrorNotes) (was, all fleet.MirrorNotes) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	was = n.ofLocked(id)
+	all = was.Merge(more)
+	if !all.Equal(was) {
+		// Its earlier generations are sealed, and never start again.
+		kept := append(slices.DeleteFunc(n.value, func(old noted) bool {
+			return old.Identity == id || refOf(old.Identity) == refOf(id) && old.Identity.Generation() < id.Generation()
+		}), noted{id, all})
+		n.value, n.dirty = kept[max(len(kept)-maxNoted, 0):], true
+	}
+	return was, all
 }
 
 func (n *notes) of(id fleet.Identity) fleet.MirrorNotes {

@@ -167,6 +167,21 @@ func (m *member) lead(ctx context.Context, g fleet.Generation, origin fleet.Orig
 	return nil
 }
 
+// putOffVote leaves a frozen member's vote for itself to the next save, which has its first entry as leader. It otherwise
+// returns the hard state that a save must write. Nobody hears of that vote: the member is mute until the entry is committed.
+func (l *mirroredLog) putOffVote(hard *raftpb.HardState, entries []*raftpb.Entry) (_ *raftpb.HardState, putOff bool) {
+	if raft.IsEmptyHardState(hard) && l.owed != nil {
+		hard = l.owed
+	}
+	l.owed = nil
+	if len(entries) == 0 && l.installing == nil && l.port.frozen() && l.hard.Vote == l.self {
+		if saved, _, _ := l.progress(); saved < l.hard.Term {
+			l.owed = hard
+		}
+	}
+	return hard, l.owed != nil
+}
+
 // topUp appends the tail that the agent has stored. Raft overwrites whatever conflicts with it.
 func (m *member) topUp(g fleet.Generation, origin fleet.Origin) error {
 	if len(origin.Tail) == 0 {

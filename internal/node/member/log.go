@@ -49,6 +49,8 @@ type mirroredLog struct {
 	// the next save. Raft's loop alone uses them.
 	hard       mirror.Hard
 	installing *mirror.Config
+	// owed is a vote that putOffVote has left to the next save.
+	owed *raftpb.HardState
 	note       promised.Note
 	// bulky is signalled each time that bulk bytes of entries have been saved. since counts them.
 	bulky chan struct{}
@@ -131,6 +133,10 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 	}
 	if len(entries) > 0 && !l.port.frozen() {
 		l.port.share.account.SpaceSyncs()
+	}
+	hard, putOff := l.putOffVote(hard, entries)
+	if putOff {
+		return nil
 	}
 	save, err := saveOf(entries)
 	if err != nil {

@@ -33,11 +33,12 @@ func (m *member) alignMirrors(ctx context.Context) error {
 	manifest := m.manifest.Load()
 	log.set = mirrored.New(mirrored.Config{
 		Log: storedLog{log.memory, m.dataDir()}, Volume: startingVolume{m, log}, Dial: m.dialKeeper, Changed: m.seeStanding,
-		Floor:    m.Mirrored,
-		Answered: log.tally.AddMirrored,
-		Prove:    m.proveToAlign,
-		Opened:   func() bool { return m.notes.lease() != 0 },
-		Shared:   m.node.port.share.hearKeeper,
+		Floor:          m.Mirrored,
+		Answered:       log.tally.AddMirrored,
+		Prove:          func() error { return m.lock.Prove(m.node.identity()) },
+		BeforeAligning: m.awaitLastOfCarry,
+		Opened:         func() bool { return m.notes.lease() != 0 },
+		Shared:         m.node.port.share.hearKeeper,
 	}, manifest.Identity, state, manifest.Mirrors)
 	m.log.Store(log)
 	m.changing.Unlock()
@@ -53,17 +54,14 @@ func (m *member) alignMirrors(ctx context.Context) error {
 	return err
 }
 
-// proveToAlign first lets a carry save its opening entries, so that the proof ends with its vote. A mirror that
-// was aligned sooner would sync each of the carry's saves in turn, and the carry would wait for each.
-func (m *member) proveToAlign() error {
-	self := m.node.identity()
-	if log := m.log.Load(); m.isBooted() && m.node.port.frozen() {
-		ctx, cancel := context.WithTimeout(context.Background(), api.AlignWait/2)
+// awaitLastOfCarry holds a new mirror back until a carry has begun its last save, so that the alignment includes that and
+// runs beside it. A mirror that was aligned sooner would sync each of the carry's saves in turn, and the carry would wait for each.
+func (m *member) awaitLastOfCarry(ctx context.Context) {
+	if m.isBooted() && m.node.port.frozen() {
+		ctx, cancel := context.WithTimeout(ctx, api.AlignWait/2)
 		defer cancel()
-		first := self.Generation().FirstTerm()
-		_ = log.await(ctx, func(_ fleet.Term, last fleet.Position) bool { return last.Term >= first }) // or it is aligned all the same
+		m.log.Load().set.AwaitEntryAfter(ctx, m.node.identity().Generation().FirstTerm()) // or it is aligned all the same
 	}
-	return m.lock.Prove(self)
 }
 
 func (m *member) dialKeeper(ctx context.Context, address string, ref mirror.Ref) (io.ReadWriteCloser, error) {

@@ -149,6 +149,9 @@ func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 	if err != nil {
 		return err
 	}
+	if s.config.BeforeAligning != nil {
+		s.config.BeforeAligning(ctx)
+	}
 	save, count, binds, err := s.align(ctx, l, theirs, starting)
 	if err != nil {
 		return err

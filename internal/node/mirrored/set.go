@@ -43,6 +43,8 @@ type Config struct {
 	Dial func(ctx context.Context, address string, ref mirror.Ref) (io.ReadWriteCloser, error)
 	// Prove syncs a write to the member's volume. A process whose volume was taken must not align a mirror.
 	Prove func() error
+	// BeforeAligning, if set, may hold a mirror back once it lacks only the save that aligns it.
+	BeforeAligning func(context.Context)
 	// Opened reports whether the member knows that its generation has opened.
 	Opened func() bool
 	// Changed is called, with no lock held, when Status has news.
@@ -276,6 +278,16 @@ func (s *Set) entries(after fleet.Index) ([]mirror.Entry, error) {
 		return slices.Concat(older, last.Entries), err
 	}
 	return last.Entries[after-last.After.Index:], nil
+}
+
+// AwaitEntryAfter returns once the save of an entry with a later term has begun, or ctx has ended.
+func (s *Set) AwaitEntryAfter(ctx context.Context, term fleet.Term) {
+	defer context.AfterFunc(ctx, s.wake)()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.state.Log.Last.Term <= term && ctx.Err() == nil {
+		s.moved.Wait()
+	}
 }
 
 // ReadTail writes the entries that follow after, up to last, as saves.WriteTail does.

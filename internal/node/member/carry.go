@@ -117,10 +117,11 @@ func checkBase(s mirror.State, origin fleet.Origin) error {
 // vote and no acknowledgement. Each message names that term, so a later freeze shuts them all out.
 func (m *member) lead(ctx context.Context, g fleet.Generation, origin fleet.Origin) error {
 	term := g.FirstTerm()
-	if err := m.topUp(g, origin); err != nil {
+	opening, err := m.topUp(g, origin)
+	if err != nil {
 		return err
 	}
-	opening := mirror.Save{After: origin.Log.Last, Entries: []mirror.Entry{{Term: term}}}
+	opening.Entries = append(opening.Entries, mirror.Entry{Term: term})
 	for _, change := range origin.Opening {
 		entry, err := encodeChange(change)
 		if err != nil {
@@ -182,30 +183,34 @@ func (l *mirroredLog) putOffVote(hard *raftpb.HardState, entries []*raftpb.Entry
 	return hard, l.owed != nil
 }
 
-// topUp appends the tail that the agent has stored. Raft overwrites whatever conflicts with it.
-func (m *member) topUp(g fleet.Generation, origin fleet.Origin) error {
+// topUp appends the tail that the agent has stored, and Raft overwrites whatever conflicts with it. It returns the last
+// piece instead of appending that, so that one save takes both it and the opening entries.
+func (m *member) topUp(g fleet.Generation, origin fleet.Origin) (last mirror.Save, _ error) {
 	if len(origin.Tail) == 0 {
-		return nil
+		return mirror.Save{After: origin.Log.Last}, nil
 	}
 	file, err := os.Open(volume.TailPath(m.Volume))
 	if err != nil {
-		return fleet.Refuse(fleet.NotFound, "the tail was not stored: %v", err)
+		return last, fleet.Refuse(fleet.NotFound, "the tail was not stored: %v", err)
 	}
 	defer file.Close()
 	commit := fleet.Index(raftStatus().GetCommit())
+	last.After = origin.Log.Last
 	for save, err := range saves.ReadTail(bufio.NewReader(file), tailStart(origin), origin.Log.Last) {
 		if err != nil {
-			return err
+			return last, err
 		}
 		if save.After.Index < commit {
 			known := min(int(commit-save.After.Index), len(save.Entries))
 			save.After, save.Entries = mirror.Save{After: save.After, Entries: save.Entries[:known]}.Last(), save.Entries[known:]
 		}
-		if err := m.node.append(g, save, 0); err != nil {
-			return err
+		if save.Last() == origin.Log.Last {
+			last = save
+		} else if err := m.node.append(g, save, 0); err != nil {
+			return last, err
 		}
 	}
-	return nil
+	return last, nil
 }
 
 func (n *node) append(g fleet.Generation, save mirror.Save, commit fleet.Index) error {

@@ -51,7 +51,7 @@ type mirroredLog struct {
 	installing *mirror.Config
 	// owed is a vote that putOffVote has left to the next save.
 	owed *raftpb.HardState
-	note       promised.Note
+	note promised.Note
 	// bulky is signalled each time that bulk bytes of entries have been saved. since counts them.
 	bulky chan struct{}
 	bulk  atomic.Int64

@@ -67,7 +67,6 @@ func whole(f *fields, h *VolumeHint) {
 	numberField(f, 90, &h.CertificateEnds)
 	flagField(f, 91, &h.Found)
 	flagField(f, 120, &h.Busy)
-	flagField(f, 170, &h.Overdue)
 	textField(f, 130, &h.Tenure)
 	numberField(f, 150, &h.Limits.WritesPerSecond)
 	numberField(f, 151, &h.Limits.BytesPerSecond)
@@ -75,6 +74,7 @@ func whole(f *fields, h *VolumeHint) {
 	numberField(f, 153, &h.Limits.Watches)
 	numberField(f, 154, &h.Clients)
 	textField(f, 160, &h.ClientCA)
+	flagField(f, 170, &h.Overdue)
 }
 
 // MarshalText packs the hints.

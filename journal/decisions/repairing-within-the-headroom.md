@@ -36,3 +36,16 @@ The seeded simulation found a deadlock in the first version, in two of 600 seeds
 ## Second voters
 
 They never wait. Eight of them at once still cost the clients something, as [the figures](../../docs/reference/performance.md#under-pressure) show. Pacing them would lengthen the time in which a cluster has one database, and that is the greater risk.
+
+## A zone that keeps stalling
+
+A zone that paused for 0.2 to 0.5 s every 3 s was taken for dead each time. Its members rejoined in their old processes, but on busy cores that took up to 4 s, and each cluster that had regrown was then recovered again. Ten pauses brought 30 recoveries of 16 clusters, and the worst client waited up to 2.9 s longer than the pause.
+
+| option | verdict |
+| --- | --- |
+| Pace the rejoins | The same work takes longer, and clusters stay on one voter meanwhile |
+| Keep the zone's members as learners until it has been steady | The zone's clients would have no near voter, and one more failure would find no second copy that counts |
+| More patience after one stall | A death may begin with a stall, and [an earlier decision](judging-places.md) keeps that quick. Its test failed this version |
+| **More patience after two stalls within a minute** | Chosen. The cheapest return is the one that needs no rejoin. The price is 0.55 s more if such a zone then dies |
+
+The first two stalls still cost a recovery each, for the clusters that have their majority there.

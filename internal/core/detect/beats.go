@@ -101,6 +101,9 @@ type silence struct {
 	overdue bool
 	// foretold is set once Falling has had it, found once Listen has, and explained once Unjudged has.
 	foretold, found, explained bool
+	// long is set once it has lasted for the fleet's suspectAfter. stalled has the last two times that such a silence turned out to be a stall.
+	long    bool
+	stalled [2]time.Time
 }
 
 func (j *Judge) chooseBeaters(now time.Time, racks map[fleet.Place]*rack) {
@@ -222,7 +225,10 @@ func (b *beats) reportsLag(now time.Time) bool {
 
 func (p *listened) hear(at, now time.Time) {
 	if at.After(p.heard) {
-		p.silence = silence{heard: at, lasted: min(p.lasted, max(0, now.Sub(at)))}
+		if p.long && at.Sub(p.heard) < Timeout {
+			p.stalled = [2]time.Time{p.stalled[1], now}
+		}
+		p.silence = silence{heard: at, lasted: min(p.lasted, max(0, now.Sub(at))), stalled: p.stalled}
 	}
 }
 
@@ -281,11 +287,14 @@ func (j *Judge) Listen(now time.Time, suspectAfter time.Duration) (silent []stri
 	defer j.listening.Unlock()
 	step := j.beats.advance(now)
 	j.findings.own, j.findings.falling, j.findings.hushed = nil, nil, false
-	early := min(suspectAfter, max(suspectAfter-AnswerWait-ListenEvery/2, punctual))
+	earlyFor := func(patience time.Duration) time.Duration {
+		return min(patience, max(patience-AnswerWait-ListenEvery/2, punctual))
+	}
 	for _, p := range j.beats.places {
-		over := func() bool { return now.Sub(p.heard) > suspectAfter+DownLife }
+		patience := p.patience(suspectAfter, now)
+		over := func() bool { return now.Sub(p.heard) > patience+DownLife }
 		j.findings.hushed = j.findings.hushed || len(p.beaters) > 1 && now.Sub(p.heard) > BeatEvery+ListenEvery/2 && !over()
-		if now.Sub(p.heard) < p.unremarkable(early) || over() && len(p.beaters) > 0 || len(p.machines) < smallestZone {
+		if now.Sub(p.heard) < p.unremarkable(earlyFor(suspectAfter)) || over() && len(p.beaters) > 0 || len(p.machines) < smallestZone {
 			continue
 		}
 		wait, atOnce := p.hearReports(now, j.Timing())
@@ -296,15 +305,16 @@ func (j *Judge) Listen(now time.Time, suspectAfter time.Duration) (silent []stri
 		if len(p.beaters) == 0 {
 			wait += j.Allowance(now) // reports have lately been no clock to go by
 		}
-		p.spare(now.Add(min(suspectAfter-now.Sub(p.heard), Timeout)))
+		p.spare(now.Add(min(patience-now.Sub(p.heard), Timeout)))
 		// Lost packets hold beats up. And after a break in the judge's own network, each connection comes back in
 		// its own time, so a place must then be heard again before it is judged.
 		if v := j.Verdict(); !atOnce || p.deaf > Slow || v.Health == Sick && v.Zone == p.zone {
 			continue
 		}
-		if p.lasted >= wait+suspectAfter {
+		p.long = p.lasted >= wait+suspectAfter
+		if p.lasted >= wait+patience {
 			p.found, j.findings.own = true, append(append(j.findings.own, p.place), p.racks...)
-		} else if p.lasted >= wait+early && !p.foretold {
+		} else if p.lasted >= wait+earlyFor(patience) && !p.foretold {
 			p.foretold, j.findings.falling = true, append(append(j.findings.falling, p.place), p.racks...)
 		}
 	}

@@ -111,7 +111,7 @@ func (j *Judge) watchMachines(now time.Time, step, suspectAfter time.Duration) {
 		case heard.After(w.heard): // only its beats are held up, or this was its last word
 			w.began, w.heard, w.lasted = heard, heard, min(w.lasted, now.Sub(heard))
 		}
-		patience := l.habits[id].Patience(suspectAfter+lossAfter, now)
+		patience := l.habits[id].Patience(j.beats.patienceAt(site, suspectAfter, now)+lossAfter, now)
 		if now.Sub(w.began) > patience+DownLife {
 			delete(l.watched, id)
 			continue

@@ -120,3 +120,26 @@ func (l copyingLeft) correct(i *api.Incident, n api.Counts) {
 		i.FullSizeIn = 0
 	}
 }
+
+// limitWithNoQueue tells copying, and the wait before a silent machine's members are replaced, from other steps.
+func limitWithNoQueue(s api.Status, view api.Overview, records []fleet.Cluster) string {
+	if len(s.Copies) > 0 {
+		return "the copying of databases"
+	}
+	silent, short := map[fleet.MachineID]bool{}, map[fleet.ClusterName]bool{}
+	for _, m := range view.Machines {
+		silent[m.ID] = m.Silent
+	}
+	for _, row := range view.Clusters {
+		short[row.Name] = row.State == message.Degraded
+	}
+	begun := func(c fleet.Cluster) bool {
+		return short[c.Spec.Name] && (len(c.Members) != c.Spec.Members ||
+			slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Role != fleet.Voter }) ||
+			!slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return silent[m.Machine] }))
+	}
+	if s.Counts.Recovering > 0 || slices.ContainsFunc(records, begun) {
+		return nothingQueued
+	}
+	return "the wait for silent machines or their volumes, which need no copy if they return"
+}

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/client"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
 )
 
@@ -28,4 +30,14 @@ func TestTheTimeLeftCountsBytes(t *testing.T) {
 	}), "a quick copy does not speed a slow one up")
 	require.Zero(t, estimate(2*time.Second, func(l *copyingLeft) { l.add(240*mib, nil) }), "nothing shows its rate yet")
 	require.Equal(t, 9*time.Second, estimate(9*time.Second, func(l *copyingLeft) { l.add(mib, nil) }))
+}
+
+func TestAWaitIsToldFromWork(t *testing.T) {
+	view := api.Overview{Machines: []api.MachineView{{ID: "off", Silent: true}}, Clusters: []message.Summary{{Name: "shop", State: message.Degraded}}}
+	shop := fleet.NewCluster("u", fleet.Spec{Name: "shop", Members: 3})
+	shop.Members = []fleet.Member{{Role: fleet.Voter}, {Role: fleet.Voter}, {Role: fleet.Voter, Machine: "off"}}
+	require.Contains(t, limitWithNoQueue(api.Status{}, view, []fleet.Cluster{shop}), "the wait for silent machines")
+	shop.Members = append(shop.Members, fleet.Member{})
+	require.Equal(t, nothingQueued, limitWithNoQueue(api.Status{}, view, []fleet.Cluster{shop}))
+	require.Equal(t, "the copying of databases", limitWithNoQueue(api.Status{Copies: make([]client.Copy, 1)}, view, []fleet.Cluster{shop}))
 }

@@ -31,8 +31,8 @@ func (s *Server) status(ctx context.Context, req api.StatusRequest) (api.Status,
 	status.Copies = s.Meter.Copies(ctx)
 	if status.Incident != nil && status.Pause == nil {
 		s.copyingLeft(status, view.Clusters, records).correct(status.Incident, status.Counts)
-		if status.Incident.Limit == nothingQueued && len(status.Copies) > 0 {
-			status.Incident.Limit = "the copying of databases"
+		if status.Incident.Limit == nothingQueued {
+			status.Incident.Limit = limitWithNoQueue(status, view, records)
 		}
 	}
 	status.Concentration, status.Release = s.Setup.Operators.Concentration(), api.Release()

@@ -96,10 +96,8 @@ func (b *Book) Enter(now time.Time, sights map[fleet.ClusterUID]Sight, readings 
 			b.measure(from, hour, sights, true)
 			from = hour
 		}
-		// Calls go to the hour that has most of the time in which they were made.
-		if !isGap && hour.Sub(b.Through) >= now.Sub(hour) {
-			b.count(now, readings)
-		}
+		// The latest calls go to the new hour. So the old one has the same calls whenever it is closed, and a report
+		// that was made before the book was next written shares none with a report of the new one.
 		closed = new(b.Hour)
 		b.Hour = Period{From: hour}
 	}
@@ -122,14 +120,20 @@ func (b *Book) measure(from, to time.Time, sights map[fleet.ClusterUID]Sight, se
 			continue
 		}
 		add := Row{Name: s.Name, Existed: existed, SomeUncounted: s.Unheard}
-		if s.Bytes == 0 {
-			s.Bytes = b.Tenants[uid].Bytes
-		}
 		if seen {
-			add.ByteSeconds = s.Bytes * int64(existed.Length()/time.Second)
+			add.ByteSeconds = b.meanBytes(uid, s) * int64(existed.Length()/time.Second)
 		}
 		b.Hour.add(uid, add)
 	}
+}
+
+// meanBytes is between a database's size at the last entry and now. One that was made since then began with nothing.
+func (b *Book) meanBytes(uid fleet.ClusterUID, s Sight) int64 {
+	was := b.Tenants[uid].Bytes
+	if s.Bytes == 0 || was == 0 && s.Opened.Before(b.Through) {
+		return max(was, s.Bytes)
+	}
+	return (was + s.Bytes) / 2
 }
 
 // count adds what the readings have beyond what has been counted of their runs.

@@ -133,3 +133,21 @@ func TestAnOutageCountsOnceInTheHoursThatItWasIn(t *testing.T) {
 	require.Zero(t, a.sum(120, 126).Rows["u"].Downtime())
 	require.Equal(t, Row{Name: "shop", Existed: Span{at(0), at(125)}, Down: []Span{{first.From, first.To}, {second.From, second.To}}}, a.sum(0, 126).Rows["u"])
 }
+
+func TestAnHourHasTheSameCallsWheneverItIsClosed(t *testing.T) {
+	a, shop := accounts{T: t}, &Sight{Name: "shop"}
+	a.enter(58, shop)
+	a.enter(59.5, shop, wrote(59, 10))
+	reported := a // a report brings a copy of the book up to date, and writes nothing
+	reported.enter(60.1, shop, wrote(59, 20))
+	a.enter(60.9, shop, wrote(59, 30))
+	require.EqualValues(t, 30, reported.sum(0, 60).Rows["u"].Writes+a.sum(60, 61).Rows["u"].Writes)
+}
+
+func TestADatabaseIsTakenToGrowEvenly(t *testing.T) {
+	a := accounts{T: t}
+	a.enter(0, nil)
+	a.enter(1, &Sight{Name: "shop", Opened: at(0.5), Bytes: 100})
+	a.enter(2, &Sight{Name: "shop", Opened: at(0.5), Bytes: 300})
+	require.EqualValues(t, 30*50+60*200, a.sum(0, 2).Rows["u"].ByteSeconds)
+}

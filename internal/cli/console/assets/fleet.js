@@ -45,7 +45,9 @@ function showCounts(n) {
     n.creating > 0 && state('Creating', 'creating'), n.deleting > 0 && state('Deleting', 'deleting'), state('Unknown', 'unknown'));
 }
 
-export const copyTable = (rows) => table(['Copy to', 'On', 'From', 'Copied', 'Rate', 'Time left'], rows);
+// The progress comes first, since a narrow card hides the last columns.
+export const copyTable = (rows) => table(['Copy to', 'Time left', 'Copied', 'Rate', 'On', 'From'],
+  rows.map(([to, on, from, copied, rate, left]) => [to, left, copied, rate, on, from]));
 
 function showCopies({ copies = [], copyRows = [] }) {
   byId('copies').hidden = copies.length === 0;

@@ -208,6 +208,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [The console runs where the person is](decisions/console-is-local.md). Where the console is served.
 - [Who times an outage](decisions/what-report-knows.md). Who times an outage.
 - [Estimating the time left](decisions/time-left.md). The estimate in `status`.
+- [Seeing copies, calls and usage](decisions/seeing-the-work.md). Figures that operators ask for, a write's time in four parts, and accounts that count nothing twice.
 - [A write that proves a cluster and leaves nothing](decisions/verify-without-a-trace.md). A test write that leaves no key.
 
 ## Testing and measuring

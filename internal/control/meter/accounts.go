@@ -29,10 +29,13 @@ const (
 // keepAccounts need not wait for its turn the first time, so that a new fleet's accounts begin before the operators have met.
 func (m *Meter) keepAccounts(ctx context.Context, first bool) {
 	for page := range ledger.UsagePages {
-		if !first && !m.World.KeepsAccounts() || m.World.Hurries() {
+		if !first && !m.World.KeepsAccounts() {
 			return
 		}
-		if err := m.book(ctx, page, usage.BookEvery-gatherEvery/2, bookTimeout); err != nil && ctx.Err() == nil {
+		if m.World.Hurries() {
+			m.World.AwaitCalm(ctx)
+		}
+		if err := m.book(ctx, page, usage.BookEvery-gatherEvery/2, bookTimeout); err != nil && fleet.ReasonOf(err) != fleet.Mismatch && ctx.Err() == nil {
 			slog.Info("the accounts of usage wait for the next try", "error", err)
 			return
 		}
@@ -168,6 +171,7 @@ func (m *Meter) Usage(ctx context.Context, req api.UsageRequest) (client.Usage, 
 	if err := m.counts(); err != nil {
 		return client.Usage{}, err
 	}
+	m.World.AwaitCalm(ctx)
 	m.gather(ctx)
 	sums := make([]usage.Period, ledger.UsagePages)
 	pages, ctx := errgroup.WithContext(ctx)

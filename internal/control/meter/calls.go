@@ -179,13 +179,15 @@ func (c *calls) heard(id fleet.MachineID) bool {
 	return c.machines[id] != nil && c.machines[id].heard.Equal(c.at)
 }
 
-// Top returns the work of the last few seconds.
+// Top returns the work of the last few seconds. While hot recoveries are under way, it returns what it had before.
 func (m *Meter) Top(ctx context.Context) (client.Top, error) {
 	if err := m.counts(); err != nil {
 		return client.Top{}, err
 	}
 	for {
-		m.gather(ctx)
+		if !m.World.Hurries() {
+			m.gather(ctx)
+		}
 		if top := m.top(); top.Seconds > 0 {
 			return top, nil
 		}

@@ -23,7 +23,7 @@ type copies struct {
 }
 
 // Copies returns those that are under way, with the longest time left first. Nobody may change them.
-// While recoveries wait for the CPU it asks nobody, and returns none.
+// While hot recoveries are under way it asks nobody, and returns none.
 func (m *Meter) Copies(ctx context.Context) []client.Copy {
 	c := &m.copies
 	c.mu.Lock()

@@ -35,7 +35,7 @@ type World interface {
 	DatabaseBytes(*fleet.Cluster) int64
 	// MachineOf is where a volume is, which a new member's record does not say yet.
 	MachineOf(fleet.VolumeID) fleet.MachineID
-	// Hurries reports whether recoveries are waiting for the CPU, and AwaitCalm waits a while for all of them to end.
+	// Hurries reports whether hot recoveries are under way, and AwaitCalm waits a while for them to end.
 	Hurries() bool
 	AwaitCalm(context.Context)
 	// KeepsAccounts reports whether it is this operator's turn. If two think so, they only waste a write.

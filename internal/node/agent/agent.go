@@ -60,9 +60,10 @@ type Config struct {
 	ArchiveEvery time.Duration
 	// Binary is the program that members run.
 	Binary string
-	// afterStep, if set, is called between the steps of a seal, rewrite or start. Tests die there.
-	afterStep func(step string)
 }
+
+// AfterStep is called between the steps of a seal, rewrite, start or will. Only tests set it, before Serve, to put a fault there.
+var AfterStep = func(step string) {}
 
 type agent struct {
 	Config
@@ -383,8 +384,4 @@ func (a *agent) clustersHere() map[fleet.ClusterUID]bool {
 	return here
 }
 
-func (a *agent) reached(step string) {
-	if a.afterStep != nil {
-		a.afterStep(step)
-	}
-}
+func (a *agent) reached(step string) { AfterStep(step) }

@@ -71,7 +71,7 @@ func mortalAgent(arg string) error {
 	if err != nil {
 		return err
 	}
-	return agent.Serve(context.Background(), l, c.AfterStep(func(step string) {
+	agent.AfterStep = func(step string) {
 		if step == c.DieAt {
 			_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 			select {}
@@ -85,7 +85,8 @@ func mortalAgent(arg string) error {
 		if "hang at "+step == c.DieAt {
 			select {}
 		}
-	}))
+	}
+	return agent.Serve(context.Background(), l, c.Config)
 }
 
 // turnstile is a named pipe, at which an agent waits until the test has opened and closed it.

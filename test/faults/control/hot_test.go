@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"slices"
@@ -80,13 +81,19 @@ func (s *stage) membersIn(name fleet.ClusterName, places ...string) []sim.Proces
 	return slices.DeleteFunc(s.processes(drill.MemberProcess, places...), func(p sim.Process) bool { return p.Cluster != string(name) })
 }
 
+// asOperator returns a client for members, with an operator's certificate.
+func (s *stage) asOperator() *http.Client {
+	dir := pki.Dir(s.TempDir())
+	require.NoError(s, must(s.Fleet.Authority())(s).Issue(dir, pki.Identity{Role: pki.Operator, Name: "test"}))
+	client := rpc.NewClient(must(pki.Load(dir))(s), pki.Member)
+	s.Cleanup(client.CloseIdleConnections)
+	return client
+}
+
 // crown makes a member the leader, as an operator would.
 func (s *stage) crown(name fleet.ClusterName, p sim.Process) {
 	s.Helper()
-	dir := pki.Dir(s.TempDir())
-	require.NoError(s, must(s.Fleet.Authority())(s).Issue(dir, pki.Identity{Role: pki.Operator, Name: "test"}))
-	client, r, heir := rpc.NewClient(must(pki.Load(dir))(s), pki.Member), s.record(name), fleet.VolumeID(p.Name)
-	defer client.CloseIdleConnections()
+	client, r, heir := s.asOperator(), s.record(name), fleet.VolumeID(p.Name)
 	s.eventually(func() error {
 		found, err := s.Members(s.ctx, name, drill.Leader)
 		if err != nil || found[0].Volume == heir {

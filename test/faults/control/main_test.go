@@ -22,6 +22,7 @@ import (
 	"requorum/internal/control/operator"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/scheduling"
+	"requorum/internal/node/agent"
 	"requorum/internal/platform/orchestrator"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -30,6 +31,11 @@ import (
 
 // socket is where a test's referee listens, in the fleet's directory.
 const socket = "referee.sock"
+
+var referee = &http.Client{Transport: &http.Transport{
+	MaxIdleConnsPerHost: 64,
+	DialContext:         func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) },
+}}
 
 // TestMain makes the test binary a requorum binary too. Its operator is the real one, except that it
 // shows each call to the test before and after, so that a fault can land on an exact step.
@@ -41,6 +47,7 @@ func TestMain(m *testing.M) {
 		slog.Error("the operator ended", "error", runOperator(os.Args[2:]))
 		os.Exit(1)
 	default:
+		agent.AfterStep = showStep
 		os.Exit(cli.Main())
 	}
 }
@@ -71,10 +78,7 @@ func runOperator(args []string) (err error) {
 	for id, addr := range *peers {
 		cfg.Peers[fleet.OperatorID(id)] = addr
 	}
-	tap := tap{operator: cfg.Credentials.Identity.Name, referee: &http.Client{Transport: &http.Transport{
-		MaxIdleConnsPerHost: 64,
-		DialContext:         func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) },
-	}}}
+	tap := tap{operator: cfg.Credentials.Identity.Name, referee: referee}
 	cfg.Scheduler = tappedScheduler{orchestrator.Dial(cfg.Credentials, *scheduler), tap}
 	cfg.Lines = new(rpc.Lines)
 	cfg.Agents, cfg.Members = tap.client(cfg.Lines.Before(rpc.NewClient(cfg.Credentials, pki.Agent))), tap.client(rpc.NewClient(cfg.Credentials, pki.Member))
@@ -90,6 +94,7 @@ const (
 	before   moment = "before"   // the operator is about to send it
 	after    moment = "after"    // it has succeeded, and the operator does not know yet
 	arriving moment = "arriving" // it is someone else's, to the operator
+	reached  moment = "reached"  // it is no call, but a step that an agent has reached
 )
 
 // call is one call by or to an operator.

@@ -22,6 +22,8 @@ const (
 	cold meddling = "cold"
 	// rivals has each operator tell the others that it can't work, so that each takes every cluster for its own.
 	rivals meddling = "rivals"
+	// watchingWills has each agent show its steps to the referee.
+	watchingWills meddling = "watching-wills"
 )
 
 func (s *stage) meddle(m meddling) (stop func()) {

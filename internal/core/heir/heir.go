@@ -10,6 +10,7 @@
 package heir
 
 import (
+	"slices"
 	"time"
 
 	"requorum/internal/core/evidence"
@@ -186,6 +187,17 @@ func Standbys(will *fleet.Will, agents map[fleet.MachineID]string) (notes fleet.
 		notes.Waits = append(notes.Waits, fleet.MirrorLink{ID: s.ID, Keeper: s.Keeper, Address: agents[s.Keeper]})
 	}
 	return notes
+}
+
+// slowBytes is how much a standby may take a second longer for.
+const slowBytes = 4 << 20
+
+// AtWork reports whether an heir that is being carried is worth waiting for. It is not if a standby has refused it, or has
+// left it waiting for longer than the entries on their way there explain.
+func AtWork(heir message.MemberState) bool {
+	return !slices.ContainsFunc(heir.Mirrors, func(m message.MirrorStatus) bool {
+		return m.Sealed || m.Lost || m.Waited >= Patience+time.Duration(m.Sending/slowBytes)*time.Second
+	})
 }
 
 // Leads takes the state of the heir's process after its carry, and reports whether its gate opens now. The machine's

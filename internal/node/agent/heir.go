@@ -24,8 +24,12 @@ import (
 //
 // No operator and no ledger is on that path. After any failure the heir only stops, and an operator contests the will.
 
-// heirRetry is how soon a call that got no answer is made again.
-const heirRetry = 50 * time.Millisecond
+const (
+	// heirRetry is how soon a call that got no answer is made again.
+	heirRetry = 50 * time.Millisecond
+	// heirCheck is how often a recovery that has outlasted heir.Patience is checked for progress, and is said to go on.
+	heirCheck = heir.Patience / 4
+)
 
 // heirRun makes the calls of one recovery. agent.mu guards the Recovery.
 type heirRun struct {
@@ -39,6 +43,9 @@ type heirRun struct {
 	// heard is when the word came, and ends has how long after that each stage ended.
 	heard time.Time
 	ends  map[fleet.Stage]time.Duration
+	// moved is when it last got further, and carrying is set once the member has taken over.
+	moved    time.Time
+	carrying bool
 }
 
 // useHeir returns the slot of the heir that a word names.
@@ -49,7 +56,7 @@ func (a *agent) useHeir(word message.Word) (s *slot, release func(), _ error) {
 	return a.use(word.Record.Will.Heir.Volume)
 }
 
-// hearWord answers once the heir has opened, or never will.
+// hearWord answers once the heir has opened, or never will. After heir.Patience it answers that the heir is still at work.
 func (a *agent) hearWord(ctx context.Context, word message.Word) (reply message.HeirReply, _ error) {
 	heard := time.Now()
 	hurry()
@@ -64,7 +71,7 @@ func (a *agent) hearWord(ctx context.Context, word message.Word) (reply message.
 	a.locked(func() {
 		var begun bool
 		if r, begun = s.wills.Hear(word, alarm); begun {
-			s.inheriting = &heirRun{Recovery: r, a: a, s: s, word: word, will: word.Record.Will, ended: make(chan struct{}), heard: heard}
+			s.inheriting = &heirRun{Recovery: r, a: a, s: s, word: word, will: word.Record.Will, ended: make(chan struct{}), heard: heard, moved: time.Now()}
 			s.users++
 			go s.inheriting.run()
 		}
@@ -77,6 +84,7 @@ func (a *agent) hearWord(ctx context.Context, word message.Word) (reply message.
 		select {
 		case <-run.ended:
 			ends = run.ends
+		case <-time.After(max(time.Until(run.heard.Add(heir.Patience)), heirCheck)):
 		case <-ctx.Done():
 			return reply, ctx.Err()
 		}
@@ -89,8 +97,14 @@ func (a *agent) hearWord(ctx context.Context, word message.Word) (reply message.
 // run does not depend on whoever brought the word.
 func (r *heirRun) run() {
 	a := r.a
-	ctx, cancel := context.WithTimeout(a.life, heir.Patience)
+	ctx, cancel := context.WithTimeout(a.life, heir.Longest)
 	defer cancel()
+	go func() {
+		for wait := heir.Patience; sleep(ctx, wait) && r.advances(); {
+			wait = heirCheck
+		}
+		cancel()
+	}()
 	err := r.recover(ctx)
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("it took too long: %w", err)
@@ -109,6 +123,20 @@ func (r *heirRun) run() {
 	}
 }
 
+// advances reports whether the recovery has got further within heir.Patience, or its member is at work on it.
+func (r *heirRun) advances() bool {
+	r.a.mu.Lock()
+	defer r.a.mu.Unlock()
+	p := r.s.proc
+	return time.Since(r.moved) < heir.Patience || r.carrying && p != nil && time.Since(p.heard) < heir.Patience && heir.AtWork(p.state)
+}
+
+// Write counts the bytes of a tail as progress.
+func (r *heirRun) Write(tail []byte) (int, error) {
+	r.a.locked(func() { r.moved = time.Now() })
+	return len(tail), nil
+}
+
 func (r *heirRun) recover(ctx context.Context) error {
 	r.ends = map[fleet.Stage]time.Duration{fleet.StageAlarmed: time.Since(r.heard)}
 	r.a.reached("will: heard")
@@ -117,6 +145,7 @@ func (r *heirRun) recover(ctx context.Context) error {
 		return err
 	}
 	r.ends[fleet.StageSealed] = time.Since(r.heard)
+	r.a.locked(func() { r.moved = time.Now() })
 	r.a.reached("will: decided")
 	if len(carry.Origin.Tail) > 0 {
 		if err := insist(ctx, func() error { return r.fetchTail(ctx, carry.Origin.Tail) }); err != nil {
@@ -127,6 +156,7 @@ func (r *heirRun) recover(ctx context.Context) error {
 	if err := r.stopped(); err != nil {
 		return err
 	}
+	r.a.locked(func() { r.carrying = true })
 	state, err := inTurn(ctx, r.a, r.s, false, func() (message.MemberState, error) { return r.a.carryInTurn(r.s, *carry, r.a.notes.keepLater) })
 	if err != nil {
 		return err
@@ -238,7 +268,7 @@ func (r *heirRun) fetchTail(ctx context.Context, tail []fleet.Stretch) error {
 		defer entries.Close()
 		parts = append(parts, entries)
 	}
-	return r.a.storeTail(ctx, api.PutTailRequest{To: r.will.Heir, After: tail[0].After, Last: tail[len(tail)-1].Last}, io.MultiReader(parts...))
+	return r.a.storeTail(ctx, api.PutTailRequest{To: r.will.Heir, After: tail[0].After, Last: tail[len(tail)-1].Last}, io.TeeReader(io.MultiReader(parts...), r))
 }
 
 // open opens the heir's gate if it may. The volume has no copy of a record that shows its generation yet: the operator

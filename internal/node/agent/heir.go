@@ -152,7 +152,6 @@ func (r *heirRun) recover(ctx context.Context) error {
 			return err
 		}
 	}
-	r.a.reached("will: fetched")
 	if err := r.stopped(); err != nil {
 		return err
 	}

@@ -19,8 +19,8 @@ var (
 	// ShowWill gives an heir the word of a will that has been made, and is not in effect. Nothing rests on it: the heir
 	// only learns whom it will have to call, so that it can connect to them before the word comes.
 	ShowWill = rpc.New[message.Word, rpc.None]("agent/show-will", pki.Operator)
-	// TellHeir puts the word to an heir's agent. It returns once the heir has opened, or never will, which takes
-	// heir.Patience at most. The recovery goes on if the caller leaves, and a later call gets the same reply.
+	// TellHeir puts the word to an heir's agent. It returns once the heir has opened, or never will. After
+	// heir.Patience it may say that the heir is still acting. The recovery goes on if the caller leaves, and a later call gets the same reply.
 	TellHeir = rpc.New[message.Word, message.HeirReply]("agent/tell-heir", pki.Operator)
 	// SurveyVolume is Testify with no seal, for a survey of the ledger. It first ends the volume's tenure (rule 16).
 	SurveyVolume = rpc.New[message.VolumeRef, fleet.Testimony]("agent/survey", pki.Operator)

@@ -33,7 +33,7 @@ groups: [{name: a, data: 200KB, generation: new}]`, strings.Count(layout, "z"), 
 const threeVoters, fiveVoters = "z0, z0, z1", "z0, z0, z0, z1, z1"
 
 // willSteps are those of the agents, in order. The freeze and the mirror's seal are made at once.
-var willSteps = []string{"will: heard", "freeze: marked", "will: mirror sealed", "will: decided", "will: fetched", "will: carried", "will: opened"}
+var willSteps = []string{"will: heard", "freeze: marked", "will: mirror sealed", "will: decided", "will: carried", "will: opened"}
 
 // showStep has an agent wait for the referee at each step of a will, while a test watches for those.
 func showStep(step string) {
@@ -81,6 +81,8 @@ type willFault struct {
 	stalls bool
 	// blocks is set if the cluster may need that zone back.
 	blocks bool
+	// after, if set, lets the agent go on for so long before the strike, which then lands inside the next step.
+	after  time.Duration
 	strike func(*stage, *fleet.Will)
 }
 
@@ -90,8 +92,13 @@ func (s *stage) loseMajority(r fleet.Cluster, step string, f willFault) (struck 
 	zone, trap, done := majoritysZone(r.Will), arm(step), make(chan struct{})
 	s.lose(func(c call) bool {
 		if c.Moment == reached && trap.spring(c.Path) {
-			defer close(done)
-			f.strike(s, r.Will)
+			time.AfterFunc(f.after, func() {
+				defer close(done)
+				f.strike(s, r.Will)
+			})
+			if f.after == 0 {
+				await(s, done)
+			}
 		}
 		return false
 	})
@@ -123,18 +130,12 @@ func (s *stage) loseMajority(r fleet.Cluster, step string, f willFault) (struck 
 }
 
 // atEachStep has as many outages as it takes for the fault to have come at each step. A busy host may cost a will.
-func (s *stage) atEachStep(steps []string, f willFault, prepare func(fleet.Cluster)) {
+func (s *stage) atEachStep(steps []string, f willFault) {
 	defer s.meddle(watchingWills)()
 	missed := 0
 	for _, step := range steps {
-		for ; ; missed++ {
+		for ; !s.loseMajority(s.willed("a"), step, f); missed++ {
 			require.Less(s, missed, len(willSteps), "no will reached %q", step)
-			if prepare != nil {
-				prepare(s.willed("a"))
-			}
-			if s.loseMajority(s.willed("a"), step, f) {
-				break
-			}
 		}
 	}
 }
@@ -183,9 +184,11 @@ func TestAFaultAtEachStepOfAWill(t *testing.T) {
 			send(syscall.SIGKILL, s.processes(drill.OperatorProcess, "all"))
 		}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			play(t, twoZones(f.layout), func(s *stage) { s.atEachStep(willSteps, f, nil) })
-		})
+		for half, steps := range map[string][]string{"up to the decision": willSteps[:3], "after it": willSteps[3:]} {
+			t.Run(name+" "+half, func(t *testing.T) {
+				play(t, twoZones(f.layout), func(s *stage) { s.atEachStep(steps, f) })
+			})
+		}
 	}
 }
 

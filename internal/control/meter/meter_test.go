@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
 	"requorum/client"
@@ -90,4 +91,12 @@ func TestAClusterLacksWhatItsLiveMembersDoNotHold(t *testing.T) {
 	shown := m.describe(c, "b", activity.Copy{Volume: "new", From: 1, Bytes: 30, Rate: 7})
 	require.Equal(t, client.Copy{Volume: "new", Machine: "b", Source: "kept", SourceMachine: "a", Bytes: 30, TotalBytes: 100, BytesPerSecond: 7, SecondsLeft: 10}, shown)
 	require.EqualValues(t, 170, m.Lacks(c, []client.Copy{shown}, sight))
+}
+
+func TestARecoveryEndsWhenItServes(t *testing.T) {
+	var r recoveries
+	r.count(fleet.Timeline{Stages: []fleet.StageEnd{{Stage: fleet.StageLastHeard, At: second(0)}, {Stage: fleet.StageServing, At: second(2)}, {Stage: fleet.StageOpened, At: second(9)}}})
+	var got dto.Metric
+	require.NoError(t, r.whole.Write(&got))
+	require.InDelta(t, 2, got.GetHistogram().GetSampleSum(), 0)
 }

@@ -63,13 +63,18 @@ func (m *Meter) countRecoveries(ctx context.Context) {
 		r.changed = time.Now() // so that it goes on trying
 	}
 	r.counted = next
-	stages, whole := r.histograms()
 	for _, t := range timelines {
-		for i := 1; i < len(t.Stages); i++ {
-			stages.WithLabelValues(labelOf(t.Stages[i].Stage)).Observe(t.Stages[i].At.Sub(t.Stages[i-1].At).Seconds())
-		}
-		if n := len(t.Stages); n > 1 {
-			whole.Observe(t.Stages[n-1].At.Sub(t.Stages[0].At).Seconds())
+		r.count(t)
+	}
+}
+
+func (r *recoveries) count(t fleet.Timeline) {
+	stages, whole := r.histograms()
+	for i := 1; i < len(t.Stages); i++ {
+		end := t.Stages[i]
+		stages.WithLabelValues(labelOf(end.Stage)).Observe(end.At.Sub(t.Stages[i-1].At).Seconds())
+		if end.Stage == fleet.StageServing { // which is not the last if a will was used, since the ledger then hears of it afterwards
+			whole.Observe(end.At.Sub(t.Stages[0].At).Seconds())
 		}
 	}
 }

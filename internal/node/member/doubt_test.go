@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/detect"
+	"requorum/internal/core/message"
+	"requorum/internal/node/livegate"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -136,4 +138,28 @@ func TestALeaderWhoseDiskHangsHasItselfReplacedAndSendsItsClientsAway(t *testing
 			return nil
 		}
 	}, hangingSaves)
+}
+
+// A follower forgets a leader that it doubts. If no other is elected, it finds the same one again, often before it has looked.
+func TestCallsThatWaitedForALeaderGoOnWhenTheSameOneIsHeardAgain(t *testing.T) {
+	t.Parallel()
+	var longest []time.Duration
+	for range 5 {
+		c, members := whole(t)
+		members = leaderFirst(members)
+		client := members[2].client()
+		c.put(client, "connected", "")
+		resumeLeader, resumeOther := pause(members[0]), pause(members[1])
+		go client.Put(c.context(), "first", "value") //nolint:errcheck // only its wait matters
+		members[2].await(func(s message.MemberState) bool { return s.Leader == 0 })
+		began := time.Now()
+		answered := make(chan error, 1)
+		go func() { answered <- errOf(client.Put(c.context(), "last", "value")) }()
+		time.Sleep(10 * time.Millisecond)
+		require.NoError(t, errors.Join(resumeLeader(), resumeOther(), <-answered))
+		longest = append(longest, time.Since(began))
+	}
+	// A call that nothing woke would wait out exactly livegate.BriefWait. A busy machine makes waits of any length.
+	waitedOut := slices.DeleteFunc(slices.Clone(longest), func(d time.Duration) bool { return d < livegate.BriefWait || d > livegate.BriefWait+detect.Unusual })
+	require.LessOrEqual(t, len(waitedOut), 1, longest)
 }

@@ -73,6 +73,7 @@ func (m *member) followRaft(ctx context.Context) {
 		}
 		select {
 		case <-elected:
+			last = standing{} // it may be the same leader, lost and found since the last look, and calls have waited for it
 		case <-applied:
 			applied = nil
 			pace.Sleep(ctx, pace.FirstPoll) // after a snapshot the applied index lags, and the wait ends at once

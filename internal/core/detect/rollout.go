@@ -11,8 +11,11 @@ import (
 const (
 	// firstRestarts is how many members an operator restarts on a new release before one has come back.
 	firstRestarts = 1
-	// A restart has failed once its member is being replaced, or has not served for failedAfter, which outlasts the boot of a large database.
+	// A restart has failed once its member is being replaced, or has not served for failedAfter.
 	failedAfter = 2 * time.Minute
+	// That time is not counted while a boot goes on past LongBoot, as one does that must read a whole database. The planner
+	// judges such a boot by its progress, and replaces the member if it makes none.
+	LongBoot = 30 * time.Second
 	// retryAfter is how long a failure stops the others after its cluster is whole again. Its cause may have been its own.
 	retryAfter = 10 * time.Minute
 	// A member that has come back is followed for retryAfter more, since a release may crash only at its first periodic job.
@@ -31,7 +34,7 @@ type Rollout struct {
 // A restart is that of a voter that was seen running an earlier program.
 type restart struct {
 	volume fleet.VolumeID
-	// from and to are when it was first and last seen missing.
+	// from and to are when it was first and last seen missing. from moves on for as long as it boots.
 	from, to time.Time
 	failed   bool
 	// back is set once it has served. first is its start counter then, and latest the highest since.
@@ -89,7 +92,7 @@ func (r restart) follow(now time.Time, c *fleet.Cluster, sight Sight) (_ restart
 	}
 	// One that is replaced by choice is missed only for a moment.
 	givenUp := !r.from.IsZero() && (!votes || m.Evict != nil)
-	if r.from.IsZero() {
+	if r.from.IsZero() || votes && sight(m.Machine, m.Volume).LongBoot {
 		r.from = now
 	}
 	r.to, r.failed = now, r.failed || givenUp || now.Sub(r.from) >= failedAfter

@@ -73,6 +73,26 @@ func TestARolloutStaysStoppedAfterTheMemberThatFailedIsReplaced(t *testing.T) {
 	require.Equal(t, 2, u.allowsAfter(retryAfter/2))
 }
 
+func TestARolloutWaitsForALongBootUntilThatIsGivenUp(t *testing.T) {
+	scanning := bootingAnew
+	scanning.LongBoot = true
+	for name, then := range map[string]func(*upgrade){
+		"it boots and never serves": func(u *upgrade) { u.seen["a.1"] = bootingAnew },
+		"it makes no progress":      func(u *upgrade) { u.clusters[0].Members[0].Evict = &fleet.Eviction{Why: "its boot does not end"} },
+	} {
+		u := newUpgrade()
+		u.allowsAfter(0)
+		u.seen["a.1"] = scanning
+		for range 20 {
+			require.Zero(t, u.allowsAfter(time.Minute), "it still takes the one turn")
+			require.Empty(t, u.Failed())
+		}
+		then(u)
+		u.allowsAfter(failedAfter)
+		require.Equal(t, []fleet.ClusterName{"a"}, u.Failed(), name)
+	}
+}
+
 func TestAMachineThatDiesStopsNoRollout(t *testing.T) {
 	u := newUpgrade()
 	u.allowsAfter(0)

@@ -31,6 +31,8 @@ type VolumeHint struct {
 	Overdue bool `json:"overdue,omitempty"`
 	// Starting is set with Stalled if the member has yet to boot.
 	Starting bool `json:"starting,omitempty"`
+	// LongBoot is set while the member answers its agent, and has been booting for long.
+	LongBoot bool `json:"longBoot,omitzero"`
 	// OutOfMirror is set while it refuses writes for that.
 	OutOfMirror bool `json:"outOfMirror,omitempty"`
 	// Unarchived is set while the member leads, and its log is not reaching the backup store.

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/wire/api"
@@ -75,6 +76,7 @@ func (a *agent) hint(s *slot) api.VolumeHint {
 			h.CertificateEnds, h.Limits, h.Clients, h.ClientCA = p.state.CertificateEnds, p.state.Limits, p.state.Clients, p.state.ClientCA.Sum()
 			h.Alarm, h.Stalled = p.state.Alarm, stalled(p.state.Mirrors)
 			h.Starting, h.Overdue = h.Stalled && !p.state.Booted, message.JustOverdue(p.state.Mirrors)
+			h.LongBoot = !p.state.Booted && time.Since(p.since) > detect.LongBoot
 			h.OutOfMirror = message.OutOfMirror(p.state.Membership, p.state.Mirrors)
 			p.archive.describe(&h, a.ArchiveEvery)
 		}

@@ -75,6 +75,7 @@ func whole(f *fields, h *VolumeHint) {
 	numberField(f, 154, &h.Clients)
 	textField(f, 160, &h.ClientCA)
 	flagField(f, 170, &h.Overdue)
+	flagField(f, 190, &h.LongBoot)
 }
 
 // MarshalText packs the hints.

@@ -17,8 +17,9 @@ import (
 	"requorum/internal/node/etcdhooks"
 )
 
-// etcd applies nothing while it defragments, and the other members' replies may need this copy's mark. So here the
-// key rows are copied between writes. They only come at the end, or go in a compaction, and the copy follows both.
+// etcd applies nothing while it defragments, and the other members' replies may need this copy's mark. So here the key rows
+// are copied from a snapshot, with no lock. Rows only come at the end, or go in a compaction, and the copy then follows
+// both, in short turns between writes.
 
 const (
 	// Each turn at the batch's lock reads up to turnRows, and up to turnBytes.
@@ -62,6 +63,7 @@ func (b *Backend) Defrag() error {
 		return err
 	}
 	var old *bbolt.DB
+	err = c.copySnapshot()
 	for caughtUp := false; !caughtUp && err == nil; {
 		caughtUp, err = c.advance()
 	}
@@ -105,6 +107,36 @@ func (b *Backend) beginCopy() (*packedCopy, error) {
 		return nil, errors.Join(err, os.Remove(file.Name()))
 	}
 	return &packedCopy{b: b, db: db, account: budget.Open(diskshare.Awaited), reading: budget.Read(diskshare.Awaited)}, nil
+}
+
+// copySnapshot copies the key rows that the database has now.
+func (c *packedCopy) copySnapshot() error {
+	if err := c.b.withBatch(func() { c.b.packed = c }); err != nil { // first, so that no deletion is missed
+		return err
+	}
+	s := c.b.snapshot()
+	defer s.Close() // it only read
+	if s.b != c.b {
+		return errReplaced
+	}
+	var t turn
+	var size int
+	commit := func() error {
+		defer func() { t, size = turn{}, 0 }()
+		c.account.Spend(diskshare.CostOf(int64(size), writesPerCommit))
+		return c.db.Update(func(tx *bbolt.Tx) error { return c.write(tx, t) })
+	}
+	err := s.inOrder(filepath.Dir(c.db.Path()), func(key, value []byte) error {
+		t.keys, t.values, c.next = append(t.keys, bytes.Clone(key)), append(t.values, bytes.Clone(value)), place(key).next()
+		if size += len(value); size < commitBytes && len(t.keys) < commitRows {
+			return nil
+		}
+		return commit()
+	})
+	if err != nil {
+		return err
+	}
+	return commit()
 }
 
 // advance makes one commit of the copy.

@@ -1,8 +1,10 @@
 package sums
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"requorum/internal/lab/slow"
+	"requorum/internal/node/boltfile"
 )
 
 func requireNoCopyBeside(t *testing.T, path string) {
@@ -35,6 +38,8 @@ func TestADefragmentationFollowsWhatIsWrittenMeanwhile(t *testing.T) {
 	}
 	c, err := packed.backend.(*Backend).beginCopy()
 	require.NoError(t, err)
+	require.NoError(t, c.copySnapshot())
+	churn(3*commitRows + 1)
 	commits := 0
 	for caughtUp := false; !caughtUp; commits++ {
 		caughtUp, err = c.advance()
@@ -93,4 +98,45 @@ func TestADefragmentedCopyThatDoesNotAddUpIsNotUsed(t *testing.T) {
 	requireNoCopyBeside(t, path)
 	s.fill(1, 1).close()
 	require.NoError(t, Scrub(path))
+}
+
+func TestADefragmentationReadsNoOldRowUnderTheLock(t *testing.T) {
+	path := newPath(t)
+	s := summed(t, path).fill(5000, 100).fill(2500, 100)
+	defer s.close()
+	<-s.compact(s.Rev())
+	b, reads := s.backend.(*Backend), counting{locked: new(atomic.Int64)}
+	reads.Backend = b.Backend
+	b.batch.writer.src = reads.BatchTx()
+	size := b.Size()
+	require.NoError(t, b.Defrag())
+	require.Zero(t, reads.locked.Load())
+	require.Less(t, b.Size(), size*3/4)
+	require.NoError(t, Scrub(path))
+}
+
+func TestRowsThatAreSortedOnDiskComeAsTheTreeHasThem(t *testing.T) {
+	path := newPath(t)
+	s := summed(t, path).fill(6000, 500).fill(3000, 700).fill(30, 3*pieceBytes)
+	defer s.close()
+	s.DeleteRange([]byte("key0001000"), []byte("key0002000"))
+	<-s.compact(s.Rev())
+	snapshot := s.backend.(*Backend).snapshot()
+	defer snapshot.Close()
+	var walked, sorted []keyRow
+	into := func(list *[]keyRow) boltfile.Visitor {
+		return func(key, value []byte) error {
+			*list = append(*list, keyRowOf(key, value))
+			return nil
+		}
+	}
+	require.NoError(t, snapshot.proveShowing(snapshot.file(), true, into(&walked)))
+	require.NoError(t, snapshot.sortOnDisk(filepath.Dir(path), into(&sorted)))
+	require.GreaterOrEqual(t, len(walked), 5000)
+	require.Equal(t, walked, sorted)
+
+	full := errors.New("the disk is full")
+	require.ErrorIs(t, snapshot.sortOnDisk(filepath.Dir(path), func(_, _ []byte) error { return full }), full)
+	require.ErrorIs(t, snapshot.inOrder(filepath.Dir(path), func(_, _ []byte) error { return full }), full, "which is no damage")
+	requireNoCopyBeside(t, path)
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"math"
 	"net/url"
 	"sync"
 	"time"
@@ -13,11 +14,14 @@ import (
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/etcdhooks"
+	"requorum/internal/node/keystore"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/pki"
@@ -53,6 +57,15 @@ func leads(server *etcdserver.EtcdServer) bool { return server.Leader() == serve
 func barrier(ctx context.Context, server *etcdserver.EtcdServer) error {
 	_, err := server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
 	return err
+}
+
+// newGuard gives a replica the members' store of keys. Its index is never saved, so each start checks every row.
+func newGuard(dataDir string) *sums.Guard {
+	pace := keystore.DefaultPace
+	pace.SaveAbove = math.MaxInt64
+	return &sums.Guard{Fail: giveUp, IndexDir: walfile.Locate(dataDir).Index(), NewStore: func(db *sums.Backend, leases lease.Lessor) (mvcc.WatchableKV, error) {
+		return keystore.New(keystore.Config{Leases: leases, Fail: giveUp, Pace: pace}, db)
+	}}
 }
 
 // startEtcd runs the etcd server without listeners: the replica owns the peer port, because it must

@@ -19,7 +19,6 @@ import (
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
-	"requorum/internal/node/sums"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -119,7 +118,7 @@ func (s *Store) replaceLedger(ctx context.Context, req RebuildRequest) (Rebuilt,
 	if err := r.dir.stageSource(r.dir, origin, r.notes.get(), member); err != nil {
 		return Rebuilt{}, err
 	}
-	server, err := r.startEtcd(r.dir.staging(), &sums.Guard{Fail: giveUp})
+	server, err := r.startEtcd(r.dir.staging(), newGuard(r.dir.staging()))
 	if err != nil {
 		return Rebuilt{}, err
 	}

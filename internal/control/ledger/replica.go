@@ -18,7 +18,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/place"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/beat"
 	"requorum/internal/wire/longlock"
@@ -325,7 +324,7 @@ func (r *replica) run(ctx context.Context) error {
 	if r.beforeEtcd != nil {
 		r.beforeEtcd()
 	}
-	db := &sums.Guard{Fail: giveUp}
+	db := newGuard(r.dir.data())
 	server, err := r.startEtcd(r.dir.data(), db)
 	if err != nil {
 		r.idle(true, "can't start: "+err.Error())

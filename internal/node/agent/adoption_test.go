@@ -2,11 +2,13 @@ package agent
 
 import (
 	"crypto/sha256"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
@@ -18,6 +20,8 @@ import (
 
 func TestACopyIsRestoredNeitherToATimeNorInALostFleetsPlace(t *testing.T) {
 	copied := etcddb.Settlement{Database: filepath.Join(t.TempDir(), "db"), Stock: true, Following: &adoption.Copy{Of: "copy"}}
+	empty, err := bbolt.Open(copied.Database, 0o600, nil)
+	require.NoError(t, errors.Join(err, empty.Close()))
 	require.NoError(t, copied.Run())
 	data, err := os.ReadFile(copied.Database)
 	require.NoError(t, err)

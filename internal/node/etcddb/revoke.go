@@ -60,7 +60,7 @@ func HasCheckpoints(path string) (found bool, _ error) {
 }
 
 // revoke starts the leases afresh. It deletes those that are due with their keys, so that a database which an earlier
-// release's override made can be made again. lessor is unused if none is due.
+// release's override made can be made again.
 func revoke(be backend.Backend, lessor lease.Lessor, r fleet.Revocation) error {
 	dropCheckpoints(be)
 	for _, l := range dueLeases(be, r) {

@@ -2,9 +2,11 @@ package etcddb
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/coreos/go-semver/semver"
+	"go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/pkg/v3/wait"
@@ -32,7 +35,9 @@ import (
 
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
+	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/fatal"
+	"requorum/internal/node/keystore"
 	"requorum/internal/node/orphans"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
@@ -41,6 +46,8 @@ import (
 // Settlement changes a private copy of a database outside any log, with etcd's own code.
 type Settlement struct {
 	Database string
+	// Index, if set, is where the index of its keys is left, for the member that will start on it.
+	Index string
 	// Resum takes its rows as they are, though they fail their checksums.
 	Resum bool
 	// Tail is applied first, from the log in From: its comparisons depend on the old revisions.
@@ -95,8 +102,7 @@ type findings struct {
 }
 
 // settlerName is the name that this program is started under to carry out a settlement. On a bad
-// page etcd's code panics in goroutines of its own, and it indexes every key in memory, so it gets
-// a process to itself.
+// page etcd's code panics in goroutines of its own, so it gets a process to itself.
 const settlerName = "requorum-settle"
 
 // This is an init, not a command, so that it works in every program that can call Rewrite.
@@ -157,27 +163,30 @@ func (s *Settlement) Run() error {
 	return json.Unmarshal(result.Bytes(), &s.findings)
 }
 
-func (s *Settlement) open(lg *zap.Logger) (backend.Backend, error) {
-	config := backend.DefaultBackendConfig(lg)
-	config.Path, config.UnsafeNoFsync = s.Database, true // the caller syncs it once
-	if s.Stock {
-		return sums.Unsummed(backend.New(config)), nil
-	}
+func (s *Settlement) open(lg *zap.Logger, indexDir string) (*sums.Backend, error) {
 	if s.Resum {
 		if err := sums.Resum(s.Database); err != nil {
 			return nil, err
 		}
 	}
-	table, err := sums.Open(s.Database)
+	table, err := sums.ScanIndexed(s.Database, indexDir)
 	if err != nil {
 		return nil, err
 	}
+	sums.HideFreePages(s.Database)
+	etcdhooks.MapLazily()
+	config := backend.DefaultBackendConfig(lg)
+	config.Path, config.UnsafeNoFsync, config.BackendFreelistType = s.Database, true, bbolt.FreelistMapType // the caller syncs it once
 	return sums.Wrap(backend.New(config), table, giveUp), nil
 }
 
 func (s *Settlement) settle() error {
-	lg := zap.NewNop()
-	be, err := s.open(lg)
+	lg, indexDir := zap.NewNop(), s.Index
+	if indexDir == "" { // a large index still needs room for its scratch files
+		indexDir = s.Database + ".index"
+		defer os.RemoveAll(indexDir)
+	}
+	be, err := s.open(lg, indexDir)
 	if err != nil {
 		return err
 	}
@@ -205,9 +214,7 @@ func (s *Settlement) settle() error {
 		}
 	}
 	if s.Shrink {
-		if err := shrink(lg, be); err != nil {
-			return err
-		}
+		shrink(be)
 	}
 	tx.LockOutsideApply()
 	schema.UnsafeUpdateConsistentIndexForce(tx, uint64(s.Applied.Index), uint64(s.Applied.Term))
@@ -267,6 +274,9 @@ func (s *Settlement) settle() error {
 		mvcc.UnsafeSetFinishedCompact(tx, begun)
 	}
 	tx.Unlock()
+	if s.Stock {
+		be.DropDigest()
+	}
 	return be.Close()
 }
 
@@ -279,20 +289,33 @@ func disarm(stored schema.AlarmBackend) error {
 	return err
 }
 
-// changeKeys applies the tail and the revocation. It spares the indexing of every key if neither touches one.
-func (s *Settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
-	applies := s.Tail.Last != s.Tail.Base
-	if !applies && len(dueLeases(be, s.Revoke)) == 0 {
-		return revoke(be, nil, s.Revoke)
+// shrink defragments if a tenth of the file is free. A replay outruns the sweeps, so its file has held far more history
+// than the cluster ever did, and the quota counts that.
+func shrink(be *sums.Backend) {
+	for range 3 { // bbolt counts pages as free only some commits later
+		be.ForceCommit()
 	}
+	if be.Size()-be.SizeInUse() > be.Size()/10 {
+		_ = be.Defrag() // with no room for a second file it changes nothing, and the members try later
+	}
+}
+
+// changeKeys applies the tail and the revocation.
+func (s *Settlement) changeKeys(lg *zap.Logger, be *sums.Backend) error {
 	cluster := membership.NewCluster(lg)
 	cluster.SetBackend(schema.NewMembershipBackend(lg, be))
 	cluster.Recover(api.UpdateCapability)
 	lessor := lease.NewLessor(lg, be, cluster, lease.LessorConfig{})
 	defer lessor.Stop()
-	missing := new(orphans.Leases)
-	kv := mvcc.New(missing.Listen(lg), be, lessor, mvcc.StoreConfig{})
-	if applies {
+	missing, pace := new(orphans.Leases), keystore.Pace{Rows: 64 << 10, Bytes: math.MaxInt64, SaveAbove: sums.QuickStartAbove}
+	if s.Index == "" {
+		pace.SaveAbove = math.MaxInt64
+	}
+	kv, err := keystore.New(keystore.Config{Leases: lessor, Orphaned: missing.Note, Fail: giveUp, Pace: pace}, be)
+	if err != nil {
+		return err
+	}
+	if s.Tail.Last != s.Tail.Base {
 		if err := s.applyTail(lg, be, cluster, lessor, kv, missing); err != nil {
 			return err
 		}
@@ -300,6 +323,10 @@ func (s *Settlement) changeKeys(lg *zap.Logger, be backend.Backend) error {
 	if err := revoke(be, lessor, s.Revoke); err != nil {
 		return err
 	}
+	if s.Shrink {
+		<-kv.Swept()
+	}
+	_ = kv.Checkpoint(context.Background()) // without it, the member's start reads every row
 	return kv.Close()
 }
 

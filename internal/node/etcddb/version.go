@@ -5,8 +5,6 @@ import (
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-
-	"requorum/internal/node/sums"
 )
 
 // setVersion makes a database that of a stock etcd from 3.5 on. Their rows differ only in these two.
@@ -14,7 +12,6 @@ func setVersion(be backend.Backend, v semver.Version) {
 	tx := be.BatchTx()
 	tx.LockOutsideApply()
 	defer tx.Unlock()
-	sums.UnsafeDrop(tx)
 	tx.UnsafePut(schema.Cluster, schema.ClusterClusterVersionKeyName, []byte(v.String()))
 	if v.LessThan(version.V3_6) {
 		schema.UnsafeClearStorageVersion(tx)

@@ -155,6 +155,9 @@ func buildDatabase(m walfile.Dir, t Target, from contents, place func(from, to s
 	job := etcddb.Settlement{Database: m.DB(), UID: t.UID, MinRevision: t.Origin.MinRevision, Revoke: t.Origin.Revoke, Resum: t.Origin.Resum, Disarm: t.stock, Stock: t.stock}
 	job.Members = []*membership.Member{newMember(t.IDs.Member, t.Name, t.PeerURL)}
 	job.NewHistory = t.Origin.Kind() == fleet.NewHistory || t.Snapshot != "" && !t.Origin.FromArchive()
+	if !t.stock {
+		job.Index = m.Index()
+	}
 	var last fleet.Index
 	switch {
 	case t.From != nil:

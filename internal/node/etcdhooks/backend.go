@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/auth"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -106,19 +105,4 @@ func (t installTransport) RemoveAllPeers() {
 		t.i.installing.Unlock()
 	}
 	t.Transporter.RemoveAllPeers()
-}
-
-// ResumeCompaction has a server go on with a compaction that it takes to be finished, when only
-// the one before it is. Call it after UseBackend.
-func ResumeCompaction(s *etcdserver.EtcdServer, before, revision int64) error {
-	store := s.KV().(installKV).WatchableKV
-	mu := field[sync.RWMutex](store, "store", "revMu")
-	mu.Lock()
-	if before == 0 {
-		before = -1 // etcd's "never"
-	}
-	*field[int64](store, "store", "compactMainRev") = before
-	mu.Unlock()
-	_, err := store.Compact(traceutil.TODO(), revision)
-	return err
 }

@@ -1,6 +1,7 @@
 package etcdhooks
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -47,7 +48,7 @@ func TestEveryPartWritesThroughTheBackendThatItIsGiven(t *testing.T) {
 	w, ctx := new(watched), t.Context()
 	s := serve(t, func(s *etcdserver.EtcdServer) {
 		w.Backend = s.Backend()
-		PointStore(s, w)
+		require.NoError(t, errors.Join(s.KV().Close(), UseStore(s, mvcc.New(s.Logger(), w, *Lessor(s), mvcc.StoreConfig{}))))
 		UseBackend(s, w, nil)
 	})
 	require.Same(t, w, s.Backend())
@@ -74,24 +75,6 @@ func TestACommitCallsTheHookAndASnapshotShowsItsFile(t *testing.T) {
 	file, tx := SnapshotFile(snapshot)
 	require.Equal(t, s.Cfg.BackendPath(), file.Name())
 	require.Equal(t, snapshot.Size(), tx.Size())
-}
-
-func TestACompactionCanBeResumed(t *testing.T) {
-	s := serve(t, func(s *etcdserver.EtcdServer) {
-		UseBackend(s, s.Backend(), nil)
-		for range 3 {
-			s.KV().Put([]byte("k"), nil, 0)
-		}
-		*field[int64](s.KV().(installKV).WatchableKV, "store", "compactMainRev") = 4 // as if it had booted so
-		require.NoError(t, ResumeCompaction(s, 0, 4))
-	})
-	require.EqualValues(t, 4, s.KV().FirstRev())
-	_, _ = s.Compact(t.Context(), &pb.CompactionRequest{Revision: 4, Physical: true}) // waits for the one under way
-	tx := s.Backend().ReadTx()
-	tx.RLock()
-	defer tx.RUnlock()
-	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
-	require.EqualValues(t, 4, finished)
 }
 
 func TestNothingIsJudgedBetweenASnapshotsKeysAndItsUsers(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/raft/v3"
 )
@@ -27,11 +26,4 @@ func Transport(s *etcdserver.EtcdServer) *rafthttp.Transporter {
 // PeerCalls carries the server's own calls to its peers, such as the lease calls that a follower passes on.
 func PeerCalls(s *etcdserver.EtcdServer) *http.RoundTripper {
 	return field[http.RoundTripper](s, "peerRt")
-}
-
-// PauseCompactor keeps a server that has not started from compacting, which would crash it. etcd resumes it when it leads.
-func PauseCompactor(s *etcdserver.EtcdServer) {
-	if compactor := *field[v3compactor.Compactor](s, "compactor"); compactor != nil {
-		compactor.Pause()
-	}
 }

@@ -1,8 +1,6 @@
 package etcdhooks
 
 import (
-	"sync"
-
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
@@ -11,8 +9,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
-// A server makes etcd's own store as it boots, and that reads every row. So it is shown an empty bucket in place of the keys,
-// and is then closed. All else boots on the real database.
+// A server makes etcd's own store as it boots, which is then closed. That store reads every row, unless it is shown an empty
+// bucket in place of the keys. All else boots on the real database.
 
 type emptyBucket struct{}
 
@@ -23,21 +21,32 @@ func (emptyBucket) Name() []byte            { return []byte(emptyName) }
 func (emptyBucket) String() string          { return emptyName }
 func (emptyBucket) IsSafeRangeBucket() bool { return true }
 
-// NewServerWithoutStore is NewServer for a server that UseStore will give a store. Nothing else in the process may use
-// schema.Key meanwhile. The database must show no unfinished compaction, or etcd would finish it on the empty bucket.
+// NewServerWithoutStore is NewServer for a server that UseStore will give a store. The database must show no unfinished compaction,
+// or etcd would go on with it.
 func NewServerWithoutStore(c config.ServerConfig) (*etcdserver.EtcdServer, error) {
-	keys, retention := schema.Key, c.AutoCompactionRetention
-	schema.Key, c.AutoCompactionRetention = emptyBucket{}, 0 // a compactor would keep etcd's store
+	retention := c.AutoCompactionRetention
+	c.AutoCompactionRetention = 0 // a compactor would keep etcd's store
 	s, err := NewServer(c)
-	if schema.Key = keys; err != nil {
+	if err != nil {
 		return nil, err
 	}
 	s.Cfg.AutoCompactionRetention = retention
+	return s, s.KV().Close()
+}
+
+// NewServerWithoutKeys is NewServerWithoutStore, and reads no key row. Nothing else in the process may use schema.Key meanwhile.
+func NewServerWithoutKeys(c config.ServerConfig) (*etcdserver.EtcdServer, error) {
+	keys := schema.Key
+	schema.Key = emptyBucket{}
+	s, err := NewServerWithoutStore(c)
+	if schema.Key = keys; err != nil {
+		return nil, err
+	}
 	batch := s.Backend().BatchTx()
 	batch.LockOutsideApply()
+	defer batch.Unlock()
 	WithoutCommit(s.Backend(), func() { batch.UnsafeDeleteBucket(emptyBucket{}) })
-	batch.Unlock()
-	return s, s.KV().Close()
+	return s, nil
 }
 
 // UseStore gives a store to a server from NewServerWithoutStore, and to its parts. Call it just before UseBackend.
@@ -66,11 +75,3 @@ type (
 		serversHasher
 	}
 )
-
-// PointStore has etcd's own store read and write through b. Call it just before UseBackend.
-func PointStore(s *etcdserver.EtcdServer, b backend.Backend) {
-	mu := field[sync.RWMutex](s.KV(), "store", "mu") // the compactor is already reading the revision
-	mu.Lock()
-	defer mu.Unlock()
-	*field[backend.Backend](s.KV(), "store", "b") = b
-}

@@ -24,7 +24,7 @@ func TestAServerCanBootWithoutReadingItsKeysAndTakeAnotherStore(t *testing.T) {
 	first.HardStop()
 
 	c.AutoCompactionMode, c.AutoCompactionRetention = v3compactor.ModePeriodic, 100*time.Millisecond
-	s, err := NewServerWithoutStore(c)
+	s, err := NewServerWithoutKeys(c)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, s.KV().Rev(), "etcd's store read the keys")
 	store := mvcc.New(s.Logger(), s.Backend(), *Lessor(s), mvcc.StoreConfig{})

@@ -33,6 +33,9 @@ func (s *Store) Compact(_ *traceutil.Trace, revision int64) (<-chan struct{}, er
 	return s.whenSwept(at), nil
 }
 
+// Swept returns a channel that is closed when every compaction so far has been swept.
+func (s *Store) Swept() <-chan struct{} { return s.whenSwept(s.now().compacted) }
+
 type sweepWaiter struct {
 	revision fleet.Revision
 	done     chan struct{}

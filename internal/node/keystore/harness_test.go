@@ -89,7 +89,7 @@ func (s *side) start() *side {
 	s.db, s.orphans = s.open(sums.OpenIndexed), nil
 	s.leases = lease.NewLessor(zap.NewNop(), s.db, anyCluster{}, lease.LessorConfig{})
 	if s.pace == (Pace{}) {
-		s.WatchableKV = mvcc.New(zap.NewNop(), s.db, s.leases, mvcc.StoreConfig{CompactionSleepInterval: time.Nanosecond})
+		s.WatchableKV = mvcc.New(zap.NewNop(), asIn01(s.db), s.leases, mvcc.StoreConfig{CompactionSleepInterval: time.Nanosecond})
 		return s
 	}
 	store, err := New(Config{
@@ -121,7 +121,11 @@ func (s *side) install(from *side) {
 	old := s.db
 	s.db = s.open(sums.ScanIndexed)
 	s.leases.Recover(s.db, func() lease.TxnDelete { return s.Write(traceutil.TODO()) })
-	require.NoError(s.t, s.Restore(s.db))
+	if s.pace == (Pace{}) {
+		require.NoError(s.t, s.Restore(asIn01(s.db)))
+	} else {
+		require.NoError(s.t, s.Restore(s.db))
+	}
 	require.NoError(s.t, old.Close())
 }
 

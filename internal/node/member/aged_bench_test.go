@@ -25,6 +25,8 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/volume"
+	"requorum/internal/node/walfile"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -85,7 +87,12 @@ func (a *aged) recoverInPlace() {
 	require.NoError(a.b, err)
 	next := a.c.place(a.Identity.Generation() + 1)
 	require.NoError(a.b, os.Rename(a.Volume, next.Volume))
-	a.process = next.rewrite(fleet.AsSource, fleet.Origin{Log: disk.Log})
+	a.process = next
+	require.NoError(a.b, etcddir.Rewrite(a.dataDir(), etcddir.Target{
+		Kind: fleet.AsSource, IDs: walfile.IDsOf(a.Identity), Generation: a.Identity.Generation(), Name: string(a.Identity.Volume),
+		PeerURL: a.peerURL(), Origin: fleet.Origin{Log: disk.Log}, KeepFrom: disk.Commit.Index,
+	}))
+	a.writeManifest(volume.Manifest{Identity: a.Identity})
 	a.boot()
 }
 
@@ -109,7 +116,9 @@ func (a *aged) update(keys int) {
 	for range keys {
 		group.Go(func() error { return errOf(client.Put(a.b.Context(), agedKey(rand.IntN(*agedKeys)), value)) })
 	}
-	require.NoError(a.b, group.Wait())
+	if require.NoError(a.b, group.Wait()); keys > 0 {
+		fmt.Printf("after %d updates it had %d MB of its own\n", keys, ownMemory(a.cmd.Process.Pid))
+	}
 }
 
 func (a *aged) evict() {

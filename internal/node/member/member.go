@@ -232,7 +232,7 @@ func (m *member) boot(ctx context.Context) error {
 	m.node.sums = &sums.Guard{
 		Fail: m.giveUp, Admit: m.admitSnapshot, Cramped: m.cramped, Installing: m.filling.keepPages,
 		PaceSweep: m.paceSweeps(), WritePages: m.node.port.share.writePages,
-		NewStore: m.newStore, IndexDir: walfile.Locate(m.dataDir()).Index(),
+		NewStore: m.newStore, IndexDir: walfile.Locate(m.dataDir()).Index(), Alone: true,
 	}
 	if m.node.EtcdServer, err = m.node.sums.NewServer(config); err != nil {
 		return fmt.Errorf("booting etcd: %w", err)

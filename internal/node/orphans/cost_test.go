@@ -43,7 +43,10 @@ func TestManyGrantsOfMissingLeasesReadTheKeysOnce(t *testing.T) {
 
 	lessor, missing := lease.NewLessor(lg, be, membership.NewCluster(lg), lease.LessorConfig{}), new(Leases)
 	defer lessor.Stop()
-	kv := &countedKV{KV: mvcc.NewStore(missing.Listen(lg), be, lessor, mvcc.StoreConfig{})}
+	kv := &countedKV{KV: mvcc.NewStore(lg, be, lessor, mvcc.StoreConfig{})}
+	for id := range lease.LeaseID(grants) {
+		missing.Note(id + 1)
+	}
 	defer kv.Close()
 	began := time.Now()
 	for id := range lease.LeaseID(grants) {

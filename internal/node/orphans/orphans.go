@@ -5,15 +5,12 @@ package orphans
 import (
 	"context"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
 )
 
 // page is how many values are in memory at once.
@@ -30,12 +27,6 @@ type Leases struct {
 func (l *Leases) Note(id lease.LeaseID) {
 	l.missing.Store(id, true)
 	l.named.Store(nil)
-}
-
-// Listen returns the logger that etcd's own store must be made with. Its log is all that etcd tells of
-// these keys, and to look for them would read the database twice at every boot.
-func (l *Leases) Listen(lg *zap.Logger) *zap.Logger {
-	return lg.WithOptions(zap.WrapCore(func(c zapcore.Core) zapcore.Core { return zapcore.NewTee(c, listener{l}) }))
 }
 
 // Adopt follows each request that is applied. It gives a new lease the keys that name it, as a boot would.
@@ -87,30 +78,4 @@ func (l *Leases) keysByLease(kv mvcc.KV) (map[lease.LeaseID][][]byte, error) {
 		}
 		from = append(slices.Clip(found.KVs[len(found.KVs)-1].Key), 0)
 	}
-}
-
-type listener struct{ *Leases }
-
-func (listener) Enabled(level zapcore.Level) bool    { return level == zap.ErrorLevel }
-func (l listener) With([]zapcore.Field) zapcore.Core { return l }
-func (listener) Sync() error                         { return nil }
-
-func (l listener) Check(e zapcore.Entry, c *zapcore.CheckedEntry) *zapcore.CheckedEntry {
-	if l.Enabled(e.Level) {
-		return c.AddCore(e, l)
-	}
-	return c
-}
-
-// Write knows the store's complaint by the lessor's own error, whatever words come with it.
-func (l listener) Write(_ zapcore.Entry, fields []zapcore.Field) error {
-	if !slices.ContainsFunc(fields, zap.Error(lease.ErrLeaseNotFound).Equals) {
-		return nil
-	}
-	for _, f := range fields {
-		if id, err := strconv.ParseInt(f.String, 16, 64); f.Key == "lease-id" && err == nil {
-			l.Note(lease.LeaseID(id))
-		}
-	}
-	return nil
 }

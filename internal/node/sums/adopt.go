@@ -124,7 +124,7 @@ func open(path string, want demand, indexDir string) (file os.FileInfo, finish f
 // adopt writes a digest. With it go the changes that etcd would otherwise make while it boots,
 // before it can be watched.
 func adopt(path string, t *Table) error {
-	hideFreePages(path)
+	HideFreePages(path)
 	db, err := bbolt.Open(path, fileutil.PrivateFileMode, &bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType})
 	if err != nil {
 		return err

@@ -30,6 +30,8 @@ type Backend struct {
 	applying func() uint64
 	files    openFiles
 	hidden   hiddenPages
+	// unsummed is set by DropDigest. The batch's lock guards it.
+	unsummed bool
 	// cramped, if set, is as in Guard.
 	cramped func(bytes int64) bool
 	// inUse, if set, returns the backend that its server has by now.
@@ -93,13 +95,23 @@ func (b *Backend) beforeCommit(etcds backend.Hooks, tx backend.UnsafeReadWriter,
 	}
 	b.mu.Lock()
 	b.digest.Free = free
-	tx.UnsafePut(ownBucket{}, digestKey, b.digest.encode())
+	if !b.unsummed {
+		tx.UnsafePut(ownBucket{}, digestKey, b.digest.encode())
+	}
 	clear(b.earlier)
 	b.mu.Unlock()
 	if c := b.packed; c != nil && c.atCommit != nil {
 		b.packed = nil
 		c.atCommit()
 	}
+}
+
+// DropDigest is for a database that stock etcd will run on. No later commit has one.
+func (b *Backend) DropDigest() {
+	b.batch.LockOutsideApply()
+	defer b.batch.Unlock()
+	b.unsummed = true
+	b.batch.writer.raw.UnsafeDeleteBucket(ownBucket{})
 }
 
 func (b *Backend) must(err error) {
@@ -211,9 +223,6 @@ type batchTx struct {
 	writer writeTx
 	// published is the end of the key rows as of the last Unlock.
 	published keyRow
-	sweeping  sweeping
-	// doomed are the keys of the rows that this compaction has deleted under this lock, and that are still there.
-	doomed [][]byte
 	// first is the change that waits for the applier's next lock. Only the applier uses it.
 	first func(backend.UnsafeReadWriter)
 }
@@ -240,14 +249,13 @@ func (t *batchTx) LockInsideApply() {
 }
 
 func (t *batchTx) Unlock() {
-	t.sweep()
 	b := t.writer.b
 	b.mu.Lock()
 	b.mark(fleet.Index(b.applying()))
 	end := b.end
 	b.mu.Unlock()
 	grew := end != t.published
-	t.published, t.sweeping = end, 0
+	t.published = end
 	t.BatchTx.Unlock()
 	if grew { // only the one goroutine that applies entries adds key rows
 		b.visible.Store(new(end))
@@ -255,28 +263,16 @@ func (t *batchTx) Unlock() {
 }
 
 func (t *batchTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
-	t.sweeping.note(bucket, key, end, limit)
-	if t.sweeping == 0 || !isKeys(bucket) {
-		return t.writer.UnsafeRange(bucket, key, end, limit)
-	}
-	keys = t.writer.b.listKeys(place(key), place(end), limit)
-	return keys, make([][]byte, len(keys))
+	return t.writer.UnsafeRange(bucket, key, end, limit)
 }
 
-func (t *batchTx) UnsafeDelete(bucket backend.Bucket, key []byte) {
-	if t.sweeping == 0 || !isKeys(bucket) {
-		t.writer.UnsafeDelete(bucket, key)
-	} else if !t.sweeping.spares(bucket, key) {
-		t.doomed = append(t.doomed, key)
-	}
-}
+func (t *batchTx) UnsafeDelete(bucket backend.Bucket, key []byte) { t.writer.UnsafeDelete(bucket, key) }
 
 func (t *batchTx) UnsafeForEach(bucket backend.Bucket, visit func(key, value []byte) error) error {
 	return t.writer.UnsafeForEach(bucket, visit)
 }
 
 func (t *batchTx) UnsafePut(b backend.Bucket, key, value []byte) {
-	t.sweep() // before a compaction notes its end
 	t.writer.UnsafePut(b, key, value)
 }
 

@@ -23,8 +23,8 @@ const (
 	wasteShare = 50
 )
 
-// hideFreePages prepares a database that nobody has open, unless it is so small that bbolt finds its free pages in a moment.
-func hideFreePages(path string) {
+// HideFreePages prepares a database that nobody has open, unless it is so small that bbolt finds its free pages in a moment.
+func HideFreePages(path string) {
 	if !isLarge(path) {
 		return
 	}

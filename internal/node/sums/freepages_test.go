@@ -27,7 +27,7 @@ func withHiddenPages(t *testing.T) (s *store, b *Backend, inUse int64) {
 	}
 	inUse = s.backend.SizeInUse()
 	s.close()
-	hideFreePages(path)
+	HideFreePages(path)
 	s = summed(t, path)
 	t.Cleanup(s.close)
 	return s, s.backend.(*Backend), inUse

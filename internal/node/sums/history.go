@@ -80,7 +80,7 @@ func (t *Table) KeysThrough(revision fleet.Revision) *KeySum {
 	for r := range t.keys.from(keyRow{revision: revision + 1}) {
 		sum.remove(r.checksum)
 	}
-	// Stock etcd deletes some of a compaction's own revision, which batchTx.UnsafeDelete keeps.
+	// Stock etcd deletes some of a compaction's own revision, which our store keeps.
 	for r := range t.keys.from(keyRow{revision: t.compacted}) {
 		if r.revision > t.compacted {
 			break

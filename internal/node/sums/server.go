@@ -35,10 +35,11 @@ type Guard struct {
 	Admit func(*Table) error
 	// Cramped, if set, reports whether the disk can't spare so many bytes.
 	Cramped func(bytes int64) bool
-	// NewStore, if set, makes the store that takes the place of etcd's, and its index is saved in IndexDir.
-	// The server must then be the only one in its process.
+	// NewStore makes the store that takes the place of etcd's. Its index is in IndexDir.
 	NewStore func(*Backend, lease.Lessor) (mvcc.WatchableKV, error)
 	IndexDir string
+	// Alone says that the server is the only one in its process, so that etcd can be kept from reading the database as it boots.
+	Alone bool
 	// Installing, if set, is given a snapshot's database before any of its keys can change.
 	Installing func(*Backend)
 
@@ -72,21 +73,22 @@ func (g *Guard) NewServer(c config.ServerConfig) (_ *etcdserver.EtcdServer, err 
 		return nil, err
 	}
 	b := g.wrap(g.server.Backend(), p)
-	if err := g.giveStore(b); err != nil {
+	store, err := g.NewStore(b, *etcdhooks.Lessor(g.server))
+	if err == nil {
+		err = etcdhooks.UseStore(g.server, store)
+	}
+	if err != nil {
 		return nil, err
 	}
 	etcdhooks.UseBackend(g.server, b, g.install)
 	g.CheckSnapshots()
-	if g.NewStore == nil && b.digest.Swept < b.compacted {
-		err = etcdhooks.ResumeCompaction(g.server, int64(b.digest.Swept), int64(b.compacted))
-	}
-	return g.server, errors.Join(err, writeRequired(g.path))
+	return g.server, writeRequired(g.path)
 }
 
 // beginProof does the part of the proof that must come before etcd opens the file. For a large database that is usually all of it.
 func (g *Guard) beginProof(want demand) <-chan *proof {
 	proved := make(chan *proof, 1)
-	if file, err := os.Stat(g.path); err == nil && g.IndexDir != "" {
+	if file, err := os.Stat(g.path); err == nil {
 		if t := resume(g.path, want, g.IndexDir); t != nil {
 			proved <- &proof{file, t}
 			return proved
@@ -103,29 +105,12 @@ func (g *Guard) beginProof(want demand) <-chan *proof {
 }
 
 func (g *Guard) boot(c config.ServerConfig) (*etcdserver.EtcdServer, error) {
-	if g.NewStore == nil {
-		s, err := etcdhooks.NewServer(c)
-		if err == nil {
-			etcdhooks.PauseCompactor(s)
-		}
-		return s, err
+	if !g.Alone {
+		return etcdhooks.NewServerWithoutStore(c)
 	}
-	hideFreePages(g.path)
+	HideFreePages(g.path)
 	etcdhooks.MapLazily()
-	return etcdhooks.NewServerWithoutStore(c)
-}
-
-func (g *Guard) giveStore(b *Backend) error {
-	if g.NewStore == nil {
-		etcdhooks.ForgetCompactionHashes(g.server)
-		etcdhooks.PointStore(g.server, b)
-		return nil
-	}
-	store, err := g.NewStore(b, *etcdhooks.Lessor(g.server))
-	if err != nil {
-		return err
-	}
-	return etcdhooks.UseStore(g.server, store)
+	return etcdhooks.NewServerWithoutKeys(c)
 }
 
 func (g *Guard) install(raw backend.Backend) backend.Backend {
@@ -210,8 +195,8 @@ func (g *Guard) receive(at fleet.Index) error {
 	if fleet.ReasonOf(err) != "" {
 		return errors.Join(err, os.Remove(path)) // or etcd would keep it in place of the next one sent
 	} else if err == nil {
-		if g.IndexDir != "" {
-			hideFreePages(path)
+		if g.Alone {
+			HideFreePages(path)
 		}
 		g.received.Store(&p)
 		g.awaited = max(g.awaited, at)

@@ -13,11 +13,7 @@ import (
 	"requorum/internal/node/threads"
 )
 
-// etcd's compaction reads every row of the database with the writers' lock held, and deletes up to 1,000 in one commit
-// however large they are. Here it is given only the rows' keys, from the table. What it deletes is noted, and then goes
-// in small steps. Each step reads its pages first, so that it holds the lock only to write them.
-//
-// etcd also hashes the values that it is given, so that hash is wrong. See etcdhooks.ForgetCompactionHashes.
+// A compaction deletes its rows in small steps. Each step reads its pages first, so that it holds the writers' lock only to write them.
 
 const (
 	// A step ends at stepBytes of rows, since bbolt writes their pages anew before it frees any, and the file grows by that.
@@ -31,31 +27,8 @@ const (
 	crampedRest = 100 * time.Millisecond
 )
 
-// listKeys returns the keys of the rows from one place up to another, without the mark that a deletion's has at its end.
-func (t *Table) listKeys(from, to keyRow, limit int64) (keys [][]byte) {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	for r := range t.keys.from(from) {
-		if !r.before(to) || int64(len(keys)) == limit {
-			break
-		}
-		keys = append(keys, r.key())
-	}
-	return keys
-}
-
 func (r keyRow) key() []byte {
 	return mvcc.RevToBytes(mvcc.Revision{Main: int64(r.revision), Sub: int64(r.part)}, mvcc.NewRevBytes())
-}
-
-// sweep deletes what a compaction has doomed under this lock. It gives the lock up meanwhile.
-func (t *batchTx) sweep() {
-	if doomed := t.doomed; len(doomed) > 0 {
-		t.doomed = nil
-		t.Unlock()
-		t.writer.b.DeleteRows(context.Background(), doomed, func(int, time.Duration) {})
-		t.LockOutsideApply()
-	}
 }
 
 // DeleteRows deletes committed rows of the key bucket, in several commits. Their keys must be in order, and may lack the

@@ -9,9 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"requorum/internal/core/diskshare"
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/rows"
 )
 
 // halfDeleted has large values, of which every other is deleted.
@@ -25,12 +26,31 @@ func halfDeleted(t *testing.T, path string, values int) *store {
 	return s
 }
 
+// sweep deletes every row but those of the keys that exist, as a store does after a compaction.
+func (s *store) sweep() <-chan struct{} {
+	b, live, done := s.backend.(*Backend), map[rows.Place]bool{}, make(chan struct{}, 1)
+	for _, e := range s.entriesAsOf(fleet.Revision(s.Rev())) {
+		live[e.Place] = true
+	}
+	var doomed [][]byte
+	for r := range b.keys.from(keyRow{}) {
+		if !live[r.place()] {
+			doomed = append(doomed, r.key())
+		}
+	}
+	go func() {
+		b.DeleteRows(s.t.Context(), doomed, func(int, time.Duration) {})
+		done <- struct{}{}
+	}()
+	return done
+}
+
 func TestACompactionOfLargeValuesHardlyGrowsTheFile(t *testing.T) {
 	const values = 200
 	path := newPath(t)
 	s := halfDeleted(t, path, values)
 	before := s.backend.Size()
-	<-s.compact(s.Rev())
+	<-s.sweep()
 	require.Less(t, s.backend.Size()-before, int64(4*stepBytes))
 	s.close()
 	table, err := Read(path)
@@ -86,7 +106,7 @@ func TestACompactionReadsOnlyAroundWhatItDeletesAndNotUnderTheLock(t *testing.T)
 	b.ForceCommit()
 	reads.Backend = b.Backend
 	b.Backend, b.batch.writer.src = reads, reads.BatchTx()
-	<-s.compact(s.Rev())
+	<-s.sweep()
 	require.Zero(t, reads.locked.Load())
 	require.LessOrEqual(t, reads.beside.Load(), int64(keys/every*(rowsBefore+2)), "each key leaves a row and a deletion")
 	s.close()
@@ -96,22 +116,12 @@ func TestACompactionReadsOnlyAroundWhatItDeletesAndNotUnderTheLock(t *testing.T)
 	require.Len(t, left, keys-keys/every+1)
 }
 
-func TestARangeBetweenBareRevisionsIsNoCompactions(t *testing.T) {
-	s := summed(t, newPath(t)).fill(3, 10)
-	defer s.close()
-	s.write(func(tx backend.BatchTx) {
-		_, values := tx.UnsafeRange(schema.Key, revisionBytes(2)[:8], revisionBytes(9)[:8], 0)
-		require.Len(t, values, 3)
-		require.NotEmpty(t, values[0])
-	})
-}
-
 func TestACompactionPaysForEachStep(t *testing.T) {
 	s := halfDeleted(t, newPath(t), 40)
 	defer s.close()
 	var paid atomic.Int64
 	s.backend.(*Backend).paceSweep = func(c diskshare.Cost) { paid.Add(int64(c)) }
-	<-s.compact(s.Rev())
+	<-s.sweep()
 	require.GreaterOrEqual(t, diskshare.Cost(paid.Load()), (writesPerPlace+writesPerCommit)*diskshare.Request)
 }
 
@@ -122,10 +132,10 @@ func TestACompactionOnAShortDiskWaitsForAnOpenSnapshot(t *testing.T) {
 	b := s.backend.(*Backend)
 	b.cramped = func(int64) bool { return looks.Add(1) > 0 }
 	snapshot := b.Snapshot()
-	done := s.compact(s.Rev())
-	require.Eventually(t, func() bool { return looks.Load() > 2 || b.Heading().Swept != 0 }, time.Minute, time.Millisecond)
+	done := s.sweep()
+	require.Eventually(t, func() bool { return looks.Load() > 2 || len(done) > 0 }, time.Minute, time.Millisecond)
 	s.Put([]byte("others go on"), nil, lease.NoLease)
-	swept := b.Heading().Swept
+	swept := len(done)
 	require.NoError(t, snapshot.Close())
 	<-done
 	require.Zero(t, swept)

@@ -66,9 +66,7 @@ func (h *heralds) giveVerdict(ctx context.Context, down detect.Down) {
 		} else if written {
 			slog.Info("a verdict has put wills in effect", "places", verdict.Down, "took", time.Since(verdict.At))
 		}
-		if !h.giving.CompareAndSwap(verdict, nil) {
-			return // a later one holds them
-		}
+		h.giving.CompareAndSwap(verdict, nil)
 		for r := range h.o.store.Each {
 			if verdict.Invokes(&r.Cluster) {
 				h.o.crew.wake(r.Spec.Name)

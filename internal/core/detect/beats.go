@@ -318,6 +318,7 @@ func (j *Judge) Listen(now time.Time, suspectAfter time.Duration) (silent []stri
 			p.foretold, j.findings.falling = true, append(append(j.findings.falling, p.place), p.racks...)
 		}
 	}
+	j.gatherPieces(suspectAfter)
 	j.watchMachines(now, step, suspectAfter)
 	found := slices.Clone(j.findings.own)
 	for _, id := range j.losses.own {

@@ -1,6 +1,9 @@
 package fleet
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Zone is a zone's name.
 type Zone string
@@ -38,6 +41,12 @@ func (p Place) Path() string {
 		return string(p.level) + "/" + string(p.zone) + "/" + p.name
 	}
 	return string(p.level) + "/" + p.name
+}
+
+// PathWithin reports whether a path names the same place as another, or a rack of that zone.
+func PathWithin(path, wider string) bool {
+	zone, isZone := strings.CutPrefix(wider, string(ZoneLevel)+"/")
+	return path == wider || isZone && strings.HasPrefix(path, string(RackLevel)+"/"+zone+"/")
 }
 
 // IsRackOf reports whether it is one of a zone's racks.

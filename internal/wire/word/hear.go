@@ -3,7 +3,6 @@ package word
 import (
 	"context"
 	"net/http"
-	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -15,7 +14,7 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// A relay passes on no word that says what it has heard within sameFor. In a rehearsal it waits rehearsalWait for the
+// A relay passes on no word that says only what it has heard within sameFor. In a rehearsal it waits rehearsalWait for the
 // others' answers, which allows for handshakes.
 const sameFor, rehearsalWait = detect.Beat / 2, 3 * detect.Timeout
 
@@ -104,12 +103,12 @@ func (h *Hearer) relay(ctx context.Context, s pki.Statement) ([]fleet.MachineID,
 	return nil, nil
 }
 
-// noteNews reports whether the tidings are new. If not, this machine or the rack's other relay is passing the same on already.
+// noteNews reports whether the tidings are new. If not, this machine or the rack's other relay is passing on as much already.
 func (h *Hearer) noteNews(t Tidings) (isNew bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.recent = slices.DeleteFunc(h.recent, func(r recentNews) bool { return time.Since(r.at) > sameFor })
-	if isNew = !slices.ContainsFunc(h.recent, func(r recentNews) bool { return reflect.DeepEqual(r.Tidings, t) }); isNew {
+	if isNew = !slices.ContainsFunc(h.recent, func(r recentNews) bool { return r.says(t) }); isNew {
 		h.recent = append(h.recent, recentNews{t, time.Now()})
 	}
 	return isNew

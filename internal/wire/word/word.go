@@ -17,6 +17,7 @@ package word
 
 import (
 	"encoding/json"
+	"slices"
 
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
@@ -53,6 +54,16 @@ func (t Tidings) For(n detect.Neighbours) (down message.Down, concerned bool) {
 	down = n.In(t.Down)
 	down.Early = t.Early
 	return down, true
+}
+
+// says reports whether other tidings add nothing to these, as when another operator has found only some racks of a zone so far.
+func (t Tidings) says(other Tidings) bool {
+	within := func(some, all []string) bool {
+		return !slices.ContainsFunc(some, func(path string) bool {
+			return !slices.ContainsFunc(all, func(wider string) bool { return fleet.PathWithin(path, wider) })
+		})
+	}
+	return t.Early == other.Early && within(other.News, t.News) && within(other.Down, t.Down)
 }
 
 // Moment is a reading of an operator's steady clock, in nanoseconds. Run tells one start of the operator from another.

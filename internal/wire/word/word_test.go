@@ -183,6 +183,8 @@ func TestARelayPassesOnOnlyOneOfTheWordsThatSayTheSame(t *testing.T) {
 		require.Empty(t, await())
 		_, err := relay.Call(t.Context(), other.Agents, s.agents[4].Agent, s.signed(creds, zoneFell))
 		require.NoError(t, err, "the second relay is called too, as by an operator that is slow to read its answers")
+		_, await = other.Tell(t.Context(), Tidings{News: []string{"rack/z0/r1"}, Down: []string{"rack/z0/r1"}}, nil)
+		require.Empty(t, await(), "an operator that has found only a part of the zone so far")
 		time.Sleep(Life)
 		s.requireEachHeardOnce(s.agents)
 	})

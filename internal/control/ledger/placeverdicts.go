@@ -164,22 +164,24 @@ func (s *Store) swapRecord(ctx context.Context, r Record, also *pb.TxnRequest) (
 	for known := s.cache.basisOf(name, r.Version); ; {
 		txn := &pb.TxnRequest{Compare: slices.Concat(also.Compare, known.comparisons(name, r.Version)), Success: slices.Clip(also.Success)}
 		version, err := s.replace(ctx, clusterKey(name), r.Version, r.Cluster, txn)
-		if fleet.ReasonOf(err) != fleet.Mismatch || known.immune {
+		if fleet.ReasonOf(err) != fleet.Mismatch || known.immune || known.outdated {
 			return version, err
 		}
 		// It may have failed for a verdict that leaves this record alone, or only because the cache was behind.
-		if err := s.sync(ctx); err != nil {
-			return 0, err
-		}
+		brief, cancel := context.WithTimeout(ctx, attemptTimeout)
+		_ = s.sync(brief) // the cache then knows no more, and the refusal stands
+		cancel()
 		was := known
-		if known = s.cache.basisOf(name, r.Version); known == was || known == (basis{}) {
+		if known = s.cache.basisOf(name, r.Version); known == was || known.outdated {
 			return 0, err
 		}
 	}
 }
 
-// basis is what the cache knows of a record at one version. It is zero if the cache has another version.
+// basis is what the cache knows of a record at one version. It is zero if the cache has yet to reach that.
 type basis struct {
+	// outdated is set if the cache has a later version, or none.
+	outdated bool
 	// immune is set if no verdict can change the record, and byVerdict if its version is that of one which has.
 	immune, byVerdict bool
 	// heard is the last verdict that is known to leave it as it is.
@@ -192,7 +194,9 @@ func (c *cache) basisOf(name fleet.ClusterName, from Version) basis {
 	switch r := c.latest(name); {
 	case from == 0:
 		return basis{immune: true}
-	case r == nil || r.Version != from:
+	case r == nil || r.Version > from:
+		return basis{outdated: true}
+	case r.Version < from:
 		return basis{}
 	case r.Will.At(fleet.WillMade):
 		return basis{heard: c.verdicts.version()}

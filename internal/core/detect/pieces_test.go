@@ -10,7 +10,7 @@ import (
 func TestAZoneWhoseRacksWereLastHeardApartFallsInOnePiece(t *testing.T) {
 	f := newBeating(3, 4, 3)
 	f.stopped = named("z0r0", "z0r1")
-	f.pass(ListenEvery)
+	f.pass(ListenEvery + time.Millisecond)
 	f.stopped = named("z0")
 	var verdicts []Down
 	for range Timeout / 2 / time.Millisecond {

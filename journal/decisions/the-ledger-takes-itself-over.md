@@ -57,6 +57,24 @@ One run each, on real processes and the same shared cores. No acknowledged write
 
 On a small ledger the seals took 2 to 18 ms, and stopping etcd and rewriting its log 7 to 32 ms. The rest is waiting to be sure that it is needed, and half a second before an operator takes its share of the clusters.
 
+## A quicker takeover
+
+With wills, a zone's death took about 0.3 s, but 2.0 s if it had two of the three operators. The survivor's log showed why. These are single runs of six clusters on two zones and a store, on a host with a load of about 100 on 32 cores.
+
+| seconds after the fault | before | after |
+| --- | --- | --- |
+| The survivor begins to watch the holders and the store | 0.66, at Raft's time-out | 0.17, when it misses the others |
+| It has taken over | 1.41 | 0.93 |
+| It has its share of the clusters | 1.88 | 0.98 |
+| The zone is judged down | Never, since that took two operators | 0.98 |
+| The last cluster has opened | 2.04 | 1.12 |
+
+A verdict now takes a majority of the ledger's voters, and not of the operators. A takeover has sealed all places but one, so the survivor is not the one that is cut off.
+
+The target was 1 s. What is left is the 0.7 s in which the store must stay quiet. If the zones are only cut off from each other, the other two operators need that time to find it out and to write to the store. A shorter wait would give the ledger to the smaller side.
+
+I first let the survivor seal on its own finding, even while Raft had a leader. A test that gave every operator a false finding then saw a needless takeover in a few runs of 60. They came in the first second, probably before the leader's first word to the holders. The finding now only starts the wait.
+
 ## What I got wrong
 
 - **Replicas that were taken over spoiled their own disks.** I took it to be rare that a survivor dies before the others have rejoined. An independent tester cut a site's power just after a takeover, and started all but the survivor. The two old replicas elected a leader,

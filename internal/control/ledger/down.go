@@ -20,11 +20,25 @@ import (
 // verdicts is the operator's word on what is down. It only ends waits, and no rule rests on it.
 type verdicts struct {
 	down     atomic.Pointer[func(place.Holder) bool]
+	missed   atomic.Pointer[func(fleet.OperatorID) bool]
 	electing sync.Mutex
 }
 
 // Heed has the ledger ask down which operators and machines it should not wait for.
 func (s *Store) Heed(down func(place.Holder) bool) { s.verdicts.down.Store(&down) }
+
+// HeedMissed has the ledger ask missed which operators have fallen silent together with a place. That is this operator's own
+// finding. It is no verdict, since a verdict takes most of the operators.
+func (s *Store) HeedMissed(missed func(fleet.OperatorID) bool) { s.verdicts.missed.Store(&missed) }
+
+// outnumbered reports whether the voters that are not missed are too few for a quorum. Raft takes longer to find that out.
+func (s *Store) outnumbered() bool {
+	missed, voters := s.verdicts.missed.Load(), s.Layout().Voters
+	if missed == nil || len(voters) == 0 {
+		return false
+	}
+	return len(slices.DeleteFunc(slices.Clone(voters), *missed)) < fleet.Majority(len(voters))
+}
 
 func (s *Store) isDown(h place.Holder) bool {
 	down := s.verdicts.down.Load()

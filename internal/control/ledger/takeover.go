@@ -44,13 +44,15 @@ func (s *Store) keepWatch(ctx context.Context) {
 	var tried fleet.Epoch
 	for led := time.Now(); len(r.peers) > 1 && beat.Next(ctx, stepEvery); {
 		server := r.state.Load().server
-		leaderless := !r.hasLeader(server)
+		// This only begins the wait for quiet holders sooner. Nothing is sealed while Raft has a leader.
+		outnumbered := s.outnumbered()
+		leaderless := outnumbered || !r.hasLeader(server)
 		// One that begins a generation is its only voter, so to take it over would only make it start again.
 		if m := r.notes.get(); !leaderless || r.barred(m) != "" || m.Begins != 0 {
 			led, leaderless = time.Now(), false
 			r.obstacle.Store(nil)
 		}
-		if leaderless && (time.Since(led) > electWithin || !r.mayElect(server)) || server != nil && leads(server) && r.hasRival() {
+		if leaderless && (outnumbered || time.Since(led) > electWithin || !r.mayElect(server)) || server != nil && leads(server) && r.hasRival() {
 			err := s.takeOver(ctx, !leaderless, &tried)
 			if err == nil {
 				led = time.Now()

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -123,7 +124,7 @@ func (l *listener) takeFinding(ctx context.Context, silent []string) (rpc.None, 
 func (l *listener) agree(ctx context.Context, now time.Time) {
 	judge := l.o.hints.judge
 	was := judge.Down()
-	fallen := judge.Agree(now, len(l.o.Peers))
+	fallen := judge.Agree(now, l.electorate())
 	if len(fallen) == 0 {
 		if since := now.Sub(*l.fell.Load()); len(judge.Down()) < len(was) && since < detect.Timeout-detect.Beat {
 			slog.Warn("a place that was taken for down is heard again", "after", since, "of", was.Paths())
@@ -138,6 +139,15 @@ func (l *listener) agree(ctx context.Context, now time.Time) {
 	go l.spread(ctx, tidings{news: fallen, down: judge.Down(), others: judge.Witnesses(fallen, now)})
 	go l.tellOfLoss(ctx, nil, fallen)
 	slog.Warn("a place is down", "places", fallen.Paths())
+}
+
+// electorate is how many operators a verdict takes a majority of. One that has taken the ledger over is its only voter,
+// and has shown by that that it reaches most of the site. So it need not wait for the word of those that it has replaced.
+func (l *listener) electorate() int { return cmp.Or(l.o.store.Voters(), len(l.o.Peers)) }
+
+// operatorMissed reports whether another operator does not answer, while a place has missed a beat or worse.
+func (l *listener) operatorMissed(id fleet.OperatorID) bool {
+	return id != l.o.id && l.o.peers.unheard(id) >= 2*heartbeatEvery && l.o.hints.judge.Hushed()
 }
 
 func (h *hints) siteOf(id fleet.MachineID) fleet.Site { return h.machine(id).Site() }

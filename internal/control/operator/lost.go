@@ -41,7 +41,7 @@ func (h *hints) askForSignOfLife(ctx context.Context, id fleet.MachineID) {
 }
 
 func (l *listener) agreeOnMachines(ctx context.Context, now time.Time) {
-	fallen := l.o.hints.judge.AgreeOnMachines(now, len(l.o.Peers))
+	fallen := l.o.hints.judge.AgreeOnMachines(now, l.electorate())
 	if len(fallen) == 0 {
 		return
 	}

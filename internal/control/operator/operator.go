@@ -160,6 +160,7 @@ func Run(ctx context.Context, cfg Config) error {
 	o.peers, o.wardens.o = newPeers(o), o
 	o.listener = newListener(o)
 	o.store.Heed(o.listener.holderDown)
+	o.store.HeedMissed(o.listener.operatorMissed)
 	o.queues = newQueues(o.peers.rivals, cfg.NoAdmission)
 	o.store.OnChange(o.heralds.noteChange)
 	o.store.OnChange(o.crew.nudge)

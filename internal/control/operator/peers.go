@@ -86,7 +86,7 @@ func (p *peers) run(ctx context.Context) {
 			}
 		})
 	})
-	unable := time.Now()
+	unable, hasWorked := time.Now(), false
 	everyOr(ctx, detect.SweepEvery, p.o.listener.recount, func() {
 		p.dropFallen(ctx)
 		p.countShut()
@@ -99,8 +99,10 @@ func (p *peers) run(ctx context.Context) {
 			unable = time.Now()
 		}
 		// It takes its share only when the others have had time to say that they can work too, and
-		// to let go of that share.
-		if alive, changed := p.recount(time.Since(unable) > takeOverAfter, p.o.hints.cutOffFrom(), p.o.hints.inSickZone); changed {
+		// to let go of that share. After it has taken the ledger over, none of them can work.
+		working := time.Since(unable) > takeOverAfter || hasWorked && lacks == "" && p.o.store.Voters() == 1
+		hasWorked = hasWorked || working
+		if alive, changed := p.recount(working, p.o.hints.cutOffFrom(), p.o.hints.inSickZone); changed {
 			slog.Info("the clusters are shared anew", "operators", alive, "unable", lacks, "cutOff", p.o.hints.cutOffFrom())
 			go p.o.crew.nudgeAll()
 		}

@@ -74,6 +74,8 @@ type MemberState struct {
 	Bytes int64 `json:"bytes,omitempty"`
 	// Latency is the longest that it has lately had to wait: for a sync, for the CPU, or to apply an entry.
 	Latency time.Duration `json:"latency,omitempty"`
+	// Laps counts how often its process has logged another few megabytes. Its agent then archives them at once.
+	Laps int64 `json:"laps,omitzero"`
 	// Sync is how long a sync of its log has lately taken. It is zero if it has made none for two seconds.
 	Sync time.Duration `json:"sync,omitzero"`
 	// CPU is how much of one core it has lately used.

@@ -67,7 +67,8 @@ type archive struct {
 	// Guarded by agent.mu. due is zero unless its log is being archived. whole is when the store last had all
 	// of that, or else when it began. Until standsIn it is archived even if the member does not lead.
 	due, whole, standsIn time.Time
-	running              bool
+	// lapped is set if the log has grown by a lap since the last round began, and failed if that round did.
+	running, lapped, failed bool
 }
 
 // describe reports how far the archive reaches, a gap, and a log that has for some time not been restorable. It needs agent.mu.
@@ -107,23 +108,42 @@ func (a *agent) keepArchiving() {
 			case p.archive.due.IsZero():
 				p.archive.begin()
 			case !p.archive.running && time.Now().After(p.archive.due):
-				p.archive.running, p.archive.due = true, time.Now().Add(a.ArchiveEvery-archiveTick)
-				go func() { // not a task, since a disk that hangs must not keep the agent from stopping
-					err := a.archiveRound(a.life, p, false)
-					if err != nil && a.life.Err() == nil {
-						slog.Warn("the log could not be archived", "volume", p.Identity().Volume, "err", err)
-					}
-					a.locked(func() {
-						p.archive.running = false
-						if err == nil && !p.archive.gap.Load() {
-							p.archive.whole = time.Now()
-						}
-					})
-				}()
+				a.beginRound(p)
 			}
 		}
 		a.mu.Unlock()
 	}
+}
+
+// followLap keeps the archive close behind a log that grows quickly, since a recovery's new mirrors must take all that
+// it lacks. A store that fails is tried again only by the clock. It needs agent.mu.
+func (a *agent) followLap(p *process) {
+	if r := &p.archive; !r.due.IsZero() && !r.failed && p.archives() {
+		if r.lapped = true; !r.running {
+			a.beginRound(p)
+		}
+	}
+}
+
+// beginRound needs agent.mu.
+func (a *agent) beginRound(p *process) {
+	r := &p.archive
+	r.running, r.lapped, r.due = true, false, time.Now().Add(a.ArchiveEvery-archiveTick)
+	go func() { // not a task, since a disk that hangs must not keep the agent from stopping
+		err := a.archiveRound(a.life, p, false)
+		if err != nil && a.life.Err() == nil {
+			slog.Warn("the log could not be archived", "volume", p.Identity().Volume, "err", err)
+		}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		r.running, r.failed = false, err != nil
+		if err == nil && !r.gap.Load() {
+			r.whole = time.Now()
+		}
+		if r.lapped {
+			a.followLap(p)
+		}
+	}()
 }
 
 func (r *archive) forget() {

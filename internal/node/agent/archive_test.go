@@ -3,11 +3,13 @@ package agent_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/lab/slow"
 	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
@@ -81,4 +83,25 @@ func TestWhatRetentionRemovedIsNotArchivedAgain(t *testing.T) {
 	c.write(1)
 	w.eventually("it is archived again", archived)
 	require.NotZero(t, segments[0].After)
+}
+
+func TestABulkWritersLogIsArchivedWithoutWaitingForTheClock(t *testing.T) {
+	w := newWorld(t)
+	c, store := archiving(t, w)
+	c.ArchiveEvery = time.Hour
+	c.restartAgent("")
+	reached := func() fleet.Revision {
+		history, err := store.History(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID}, nil)
+		if err != nil || len(history) == 0 {
+			return 0
+		}
+		return history[0].Reaches().Revision
+	}
+	time.Sleep(5 * time.Second) // for the first round, which an agent does not put off
+	first, client := c.state().Revision, c.client()
+	defer client.Close()
+	w.eventually("some later megabytes are archived", func() bool {
+		_, _ = client.Put(t.Context(), "bulk", strings.Repeat("x", 200_000)) // or the next one succeeds
+		return reached() > first
+	})
 }

@@ -99,6 +99,9 @@ func (a *agent) hear(s *slot, p *process, state message.MemberState) {
 	if before.Gist() != after.Gist() && !p.canWait(before, after) {
 		a.announce()
 	}
+	if state.Laps != old.Laps {
+		a.followLap(p)
+	}
 	if old.Leased && !state.Leased && !state.Frozen || old.Leased && !old.Membership.Equal(state.Membership) {
 		a.leases.Soon(p.Identity()) // a grant also says which agents to share floors with
 	}

@@ -82,7 +82,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 		toiling := m.log.Load() != nil && m.pulse.toils(m.node)
 		return message.MemberState{Release: fleet.NewestVersion, Mirrors: m.mirrors(), ShutBy: m.shutBy(), Toiling: toiling, BootWork: bootWork()}, m.expect(id)
 	}
-	now := m.standing()
+	now, laps := m.standing(), m.node.port.laps.told.Load() // before the floor, which must cover them
 	s := message.MemberState{
 		Release: fleet.NewestVersion, Booted: true, Leader: now.leader, Leased: now.leased, Membership: now.membership, Term: fleet.Term(m.node.Term()),
 		Commit: fleet.Index(m.node.CommittedIndex()), Applied: fleet.Index(m.node.AppliedIndex()),
@@ -109,6 +109,7 @@ func (m *member) stateOf(id fleet.Identity) (message.MemberState, error) {
 	s.Toiling, s.Uncompared = m.pulse.toils(m.node), !m.node.compared.Load()
 	s.Rejoined, s.Calls = m.node.rejoined.Load(), int(m.calls.Load())+m.intake.Waiting()
 	s.Limits, s.Clients, s.ClientCA = m.node.limiter.Limits(), m.intake.Level(), m.clientCA.current.Load().text
+	s.Laps = laps
 	m.latency.Store(int64(own))
 	if s.Floor.Commit.Term.Generation() != id.Generation() {
 		s.Floor = fleet.Floor{}

@@ -71,7 +71,28 @@ type attempt struct {
 
 // await begins the work unless it is in progress, and waits until it has ended or lasted reportWait.
 func (d *disk) await(slot **attempt, work func()) {
+	a := d.begin(slot, work)
+	select {
+	case <-a.done:
+	case <-time.After(reportWait - time.Since(a.began)):
+	}
+}
+
+// readAfresh returns once a reading that began after the call has ended.
+func (d *disk) readAfresh() {
+	called := time.Now()
+	for {
+		a := d.begin(&d.reading, d.read)
+		if <-a.done; !a.began.Before(called) {
+			return
+		}
+	}
+}
+
+// begin returns the attempt that is in progress, or else a new one.
+func (d *disk) begin(slot **attempt, work func()) *attempt {
 	d.mu.Lock()
+	defer d.mu.Unlock()
 	a := *slot
 	if a == nil {
 		a = &attempt{make(chan struct{}), time.Now()}
@@ -84,11 +105,7 @@ func (d *disk) await(slot **attempt, work func()) {
 			close(a.done)
 		}()
 	}
-	d.mu.Unlock()
-	select {
-	case <-a.done:
-	case <-time.After(reportWait - time.Since(a.began)):
-	}
+	return a
 }
 
 func (d *disk) measure(n *node) {

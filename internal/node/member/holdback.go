@@ -80,6 +80,7 @@ func (m *member) noteArchived(_ context.Context, req api.ArchivedRequest) (none 
 		return none, err
 	}
 	m.log.Load().held.hear(&req.Through)
+	m.node.port.laps.hearArchived(req.Identity.Generation(), req.Through)
 	heard, _ := m.log.Load().held.word()
 	return api.ArchivedReply{Through: *heard}, nil
 }

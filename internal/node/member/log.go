@@ -191,6 +191,7 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 	l.note.Raise(promise)
 	l.saved.Notify()
 	l.port.whole.noteSaved(entries)
+	l.port.laps.saved(entries)
 	l.port.unapplied.saved(entries, save.Config != nil)
 	l.since += dataBytes(entries)
 	if l.since > l.bulk.Load() {

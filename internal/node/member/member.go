@@ -128,6 +128,7 @@ func (m *member) run(ctx context.Context) error {
 		go m.watchWaits(life)
 		go m.logins.Share(life)
 		go m.commitOften(life)
+		go m.announceLaps(life)
 		go m.renewLease(life)
 		go m.leases.Run(life)
 		go m.boundReplay(life)
@@ -206,6 +207,7 @@ func open(c Config) (*member, error) {
 	m.node.port.ticks.wakes.doubt, m.node.port.ticks.wakes.long = m.aside.doubt, lateWake
 	m.manifest.Store(&manifest)
 	m.node.port.share.open()
+	m.node.port.laps.ended = make(chan struct{}, 1)
 	m.others = peering.Others{Client: rpc.NewClient(creds, pki.Member), Self: m.node.identity, Membership: m.node.membership}
 	m.node.self.Store(&c.Identity)
 	m.node.limiter = liveintake.NewLimiter(c.Limits)

@@ -38,6 +38,7 @@ func (m *member) alignMirrors(ctx context.Context) error {
 		Prove:          func() error { return m.lock.Prove(m.node.identity()) },
 		BeforeAligning: m.awaitLastOfCarry,
 		Opened:         func() bool { return m.notes.lease() != 0 },
+		Enough:         m.node.port.laps.enough,
 		Shared:         m.node.port.share.hearKeeper,
 	}, manifest.Identity, state, manifest.Mirrors)
 	m.log.Store(log)

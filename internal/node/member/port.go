@@ -37,6 +37,7 @@ type raftPort struct {
 	matcher *matcher
 	leaders leaders
 	whole   wholeTerms
+	laps    laps
 	share   diskShare
 	// forward sends a proposal to a peer, with no wait for Raft's loop.
 	forward func(*raftpb.Message)
@@ -177,6 +178,7 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 	p.hearing.hear(m)
 	p.leaders.hear(m)
 	p.share.hearFollower(m)
+	p.laps.hearLeader(m)
 	if p.unapplied.refuses(m) {
 		return nil
 	}
@@ -227,6 +229,7 @@ func (s portSender) Send(messages []*raftpb.Message) {
 	if !s.port.frozen() {
 		markHeartbeats(messages)
 		s.port.share.tellLeader(messages)
+		s.port.laps.tellFollowers(messages)
 		s.Transporter.Send(s.repeats.without(messages, time.Now()))
 	}
 }

@@ -110,6 +110,7 @@ type member struct {
 	stored   []mirror.Entry
 	detached atomic.Bool
 	opening  atomic.Bool
+	enough   fleet.Index
 	// ahead makes it save as a follower does.
 	ahead  bool
 	keeper *machine
@@ -157,7 +158,7 @@ func blank(voters fleet.Membership) mirror.State {
 
 func boot(t *testing.T, k *machine, state mirror.State, log []mirror.Entry, notes fleet.MirrorNotes) *member {
 	m := &member{base: state.Log.Base.Index, log: slices.Clone(log), keeper: k}
-	m.Set = mirrored.New(mirrored.Config{Log: m, Volume: m, Dial: k.dial, Changed: func() {}, Opened: func() bool { return !m.opening.Load() }, Prove: func() error {
+	m.Set = mirrored.New(mirrored.Config{Log: m, Volume: m, Dial: k.dial, Changed: func() {}, Enough: func() fleet.Index { return m.enough }, Opened: func() bool { return !m.opening.Load() }, Prove: func() error {
 		if m.detached.Load() {
 			return errors.New("detached")
 		}
@@ -566,6 +567,19 @@ func TestAGenerationOpensOnlyOnAMirrorWithTheWholeBacklog(t *testing.T) {
 			_, entries := k.sealed(fleet.Position{Term: 1, Index: m.Status()[0].Base})
 			require.Len(t, entries, count+1)
 			require.Equal(t, "its own", string(entries[len(entries)-1].Data))
+		})
+	}
+}
+
+func TestOnlyAMirrorThatAGenerationOpensOnLeavesOutWhatIsArchived(t *testing.T) {
+	for opening, base := range map[bool]fleet.Index{true: 250, false: first.Index} {
+		synctest.Test(t, func(t *testing.T) {
+			m := behindBy(t, newMachine(t), 300)
+			m.enough = 250
+			m.opening.Store(opening)
+			m.Note(self, noted)
+			require.NoError(t, m.Aligned(t.Context()))
+			require.Equal(t, base, m.Status()[0].Base)
 		})
 	}
 }

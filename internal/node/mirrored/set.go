@@ -51,6 +51,8 @@ type Config struct {
 	Changed func()
 	// Answered, if set, is told how long a mirror took over each save, once it is aligned.
 	Answered func(time.Duration)
+	// Enough, if set, is the entry before which a mirror that a generation opens on needs none, whatever its keeper asks for.
+	Enough func() fleet.Index
 	// Shared, if set, is told the share of its disk that a keeper gives its mirror, with each answer.
 	Shared func(diskshare.Rate)
 }

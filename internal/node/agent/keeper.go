@@ -22,7 +22,10 @@ import (
 const reviewEvery = 10 * time.Second
 
 func (a *agent) openKeeper() (*keeper.Keeper, error) {
-	return keeper.Open(keeper.Config{Dir: filepath.Join(a.Machine.State(), "mirrors"), Machine: a.machine, Ask: a.operators.JudgeMirrors, Floors: a.askFloors})
+	return keeper.Open(keeper.Config{
+		Dir: filepath.Join(a.Machine.State(), "mirrors"), Machine: a.machine, Ask: a.operators.JudgeMirrors, Floors: a.askFloors,
+		MayFill: func() bool { return a.policy.fleetVersion() >= fleet.Version02 },
+	})
 }
 
 // keeperRoutes are the calls for the mirrors of other machines' members.

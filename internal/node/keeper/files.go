@@ -67,6 +67,11 @@ type files struct {
 	again func() error
 	// open is the last segment, once it has been appended to.
 	open *os.File
+	// size is that of the open file, which is more than its segment's bytes if it has filler.
+	size  int64
+	ahead durable.Ahead
+	// mayFill is as in Config.
+	mayFill func() bool
 }
 
 func (f *files) segmentPath(n int) string {
@@ -120,11 +125,18 @@ func (f *files) append(frame saves.Frame, save mirror.Save) error {
 		if err != nil {
 			return err
 		}
-		f.open = file
+		f.open, f.size = file, last.bytes // a load cuts off all that follows
 	}
-	if err := writeSynced(f.open, frame, last.bytes); err != nil {
+	data := []byte(frame)
+	if filler := f.fillerAfter(frame); filler != nil {
+		data = slices.Concat(data, filler)
+	}
+	size := max(f.size, last.bytes+int64(len(data)))
+	if err := writeSynced(f.open, data, last.bytes, size); err != nil {
+		f.size = last.bytes
 		return f.undo(err, func() error { return os.Truncate(f.segmentPath(last.number), last.bytes) })
 	}
+	f.size = size
 	f.note(save, len(frame))
 	return nil
 }
@@ -152,19 +164,20 @@ func (f *files) beginSegment(frame saves.Frame, standby bool) error {
 		return err
 	}
 	var group errgroup.Group
-	group.Go(func() error { return writeSynced(file, slices.Concat(head, frame), 0) })
+	size := int64(len(head) + len(frame))
+	group.Go(func() error { return writeSynced(file, slices.Concat(head, frame), 0, size) })
 	group.Go(func() error { return durable.Sync(f.dir) })
 	if err := group.Wait(); err != nil {
 		file.Close()
 		return f.undo(err, func() error { return os.RemoveAll(file.Name()) })
 	}
 	f.close()
-	f.open, f.segments = file, append(f.segments, segment{number, int64(len(head))})
+	f.open, f.size, f.segments = file, size, append(f.segments, segment{number, int64(len(head))})
 	return nil
 }
 
-// writeSynced also fails if the file was deleted, since a write to it would then be on no disk.
-func writeSynced(file *os.File, data []byte, offset int64) error {
+// writeSynced also fails if the file was deleted, since a write to it would then be on no disk, or if it has not the size that it should.
+func writeSynced(file *os.File, data []byte, offset, size int64) error {
 	if _, err := file.WriteAt(data, offset); err != nil {
 		return err
 	}
@@ -172,7 +185,7 @@ func writeSynced(file *os.File, data []byte, offset int64) error {
 	if err := errors.Join(unix.Fdatasync(int(file.Fd())), unix.Fstat(int(file.Fd()), &stat)); err != nil {
 		return fmt.Errorf("syncing %s: %w", file.Name(), err)
 	}
-	if stat.Nlink == 0 || stat.Size != offset+int64(len(data)) {
+	if stat.Nlink == 0 || stat.Size != size {
 		return fleet.Refuse(fleet.Damaged, "%s was deleted or cut while it was in use", file.Name())
 	}
 	return nil
@@ -258,7 +271,7 @@ func (f *files) remove() error {
 		f.fault, f.again = fleet.Refuse(fleet.Damaged, "it is half deleted: %v", err), nil
 		return err
 	}
-	*f = files{dir: f.dir, ref: f.ref, salt: f.salt, segmentBytes: f.segmentBytes}
+	*f = files{dir: f.dir, ref: f.ref, salt: f.salt, segmentBytes: f.segmentBytes, mayFill: f.mayFill}
 	return nil
 }
 

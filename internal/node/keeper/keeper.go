@@ -53,6 +53,8 @@ type Config struct {
 	Floors func(_ context.Context, _ fleet.ClusterUID, agents []string) fleet.Floors
 	// SegmentBytes and FullBytes are the size of one file and a mirror's limit. Zero is the default.
 	SegmentBytes, FullBytes int64
+	// MayFill reports whether mirrors may be written ahead with filler, which release 0.1 takes for damage. Nil is never.
+	MayFill func() bool
 	// Disk measures the one that Dir is on. Nil is the default.
 	Disk func() room.Disk
 }
@@ -88,6 +90,9 @@ type kept struct {
 // Open returns a keeper for the mirrors in a directory. Each is read in the background, under its lock.
 func Open(c Config) (*Keeper, error) {
 	c.SegmentBytes, c.FullBytes = cmp.Or(c.SegmentBytes, defaultSegmentBytes), cmp.Or(c.FullBytes, defaultFullBytes)
+	if c.MayFill == nil {
+		c.MayFill = func() bool { return false }
+	}
 	if c.Disk == nil {
 		c.Disk = func() room.Disk { return durable.DiskOf(c.Dir) }
 	}
@@ -127,7 +132,7 @@ func (k *Keeper) make(ref mirror.Ref) *kept {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.mirrors[ref.ID] == nil {
-		k.mirrors[ref.ID] = &kept{files: files{dir: k.config.Dir, ref: ref, salt: saves.SaltOf(ref.ID), segmentBytes: k.config.SegmentBytes}}
+		k.mirrors[ref.ID] = &kept{files: files{dir: k.config.Dir, ref: ref, salt: saves.SaltOf(ref.ID), segmentBytes: k.config.SegmentBytes, mayFill: k.config.MayFill}}
 	}
 	return k.mirrors[ref.ID]
 }

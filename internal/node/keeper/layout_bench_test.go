@@ -42,7 +42,7 @@ func (l *oneLog) save(data []byte) error {
 	l.waiting, l.synced = nil, l.queued
 	l.mu.Unlock()
 	l.size += int64(len(batch))
-	return writeSynced(l.file, batch, l.size-int64(len(batch)))
+	return writeSynced(l.file, batch, l.size-int64(len(batch)), l.size)
 }
 
 // BenchmarkLayout times the saves of 40 mirrors, in a file each and in one log.

@@ -41,7 +41,7 @@ func (f *files) loadSegment(number int, last bool) error {
 	case !last && (sound < len(data) || sound == 0), f.framed(data[sound:]):
 		// Each save is synced before the next is written, so only the very last can be torn.
 		return fleet.Refuse(fleet.Damaged, "%s has a bad record at byte %d, and more after it", path, sound)
-	case !f.salt.Unfinished(data[sound:]):
+	case !f.unanswered(data, sound):
 		// A sector of zeros may never have been written, or may have been answered and lost. Nothing tells which.
 		return fleet.Refuse(fleet.Damaged, "%s has a bad record at byte %d, which may have been answered", path, sound)
 	case !last:

@@ -50,8 +50,9 @@ type mirroredLog struct {
 	hard       mirror.Hard
 	installing *mirror.Config
 	// owed is a vote that putOffVote has left to the next save.
-	owed *raftpb.HardState
-	note promised.Note
+	owed  *raftpb.HardState
+	note  promised.Note
+	zeros zeros
 	// bulky is signalled each time that bulk bytes of entries have been saved. since counts them.
 	bulky chan struct{}
 	bulk  atomic.Int64
@@ -169,7 +170,10 @@ func (l *mirroredLog) Save(hard *raftpb.HardState, entries []*raftpb.Entry) erro
 			defer l.syncs.end()
 		}
 		defer func() { timed.Synced = time.Now() }()
-		write := func() error { return l.Storage.Save(hard, entries) }
+		write := func() error {
+			l.zeros.before(l.Storage, entries)
+			return l.Storage.Save(hard, entries)
+		}
 		if err := l.port.share.save(entries, func() error { return awaitDisk(write) }); err != nil || save.Config == nil {
 			return err
 		}

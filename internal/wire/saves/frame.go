@@ -76,6 +76,16 @@ func (s Salt) Unfinished(data []byte) bool {
 	return ok && size > len(data)
 }
 
+// Span is the size of the frame that data begins with, or of its header if that is bad.
+func (s Salt) Span(data []byte) int {
+	if len(data) >= headerBytes {
+		if size, ok := s.size(data); ok {
+			return size
+		}
+	}
+	return headerBytes
+}
+
 // Read returns the next frame of a stream, or io.EOF if the stream ends before it.
 func (s Salt) Read(r io.Reader) (Frame, error) {
 	var header [headerBytes]byte

@@ -201,3 +201,17 @@ func (m *member) commitOften(ctx context.Context) {
 		m.checkGrowth(ctx)
 	}
 }
+
+// commitWhenQuiet commits the database once its writes have stopped, since there is then nothing to gain by waiting for more.
+func (m *member) commitWhenQuiet(ctx context.Context) {
+	var last int
+	for unchanged := time.Duration(0); pace.NextChore(ctx); {
+		db := m.node.sums.Backend()
+		if changes := db.Uncommitted(); changes == 0 || changes != last {
+			last, unchanged = changes, 0
+		} else if unchanged += pace.ChoreEvery; unchanged >= quietCommit-pace.ChoreEvery { // it took up to one beat to see the last
+			db.ForceCommit()
+			last = 0
+		}
+	}
+}

@@ -21,6 +21,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/keystore"
 	"requorum/internal/node/member/leases"
+	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/pki"
@@ -33,9 +34,11 @@ const (
 	bytesPerKeptEntry              = 32 << 10
 	// typicalEntryBytes sizes the log files to reach as far back as those entries.
 	typicalEntryBytes = 4 << 10
-	// BatchInterval is how often the database is committed. A write is durable in the log, so this
-	// only bounds what a restart replays; at etcd's 100 ms, the database makes most of the syncs.
-	BatchInterval = 3 * time.Second
+	// BatchInterval is how often the database is committed while writes keep coming. A write is durable in the log, so
+	// this only bounds what a restart replays. At etcd's 100 ms, the database makes most of the syncs.
+	BatchInterval = 30 * time.Second
+	// quietCommit is how soon it is committed once they have stopped.
+	quietCommit = 3 * pace.ChoreEvery
 	// batchLimit commits a busy database sooner, since writes wait for a commit and reads copy whatever
 	// is not committed. It is about what etcd's 100 ms gather at full speed.
 	batchLimit = 1000

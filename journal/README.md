@@ -99,6 +99,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [A copy must not own the disk](decisions/pacing-repairs.md). Sharing a disk between a copy and tenants' writes.
 - [Filling joiners before they join](decisions/filling-joiners.md). Who is copied first, and from where.
 - [A copy in one pass](decisions/a-copy-in-one-pass.md). Proving, indexing and passing on a database while it arrives.
+- [One budget for a machine's disk](decisions/one-budget-for-a-disk.md). Shares for tenants and bulk work, and an archive that stays close in bytes.
 - [A key store of our own](decisions/a-key-store-of-our-own.md). An index on disk, so that a member starts without reading its database.
 - [Reading a database in its file's order](decisions/reading-in-the-files-order.md). Why an old database was copied at a ninth of its disk's speed.
 - [A compaction that reads little, and one pace for a machine](decisions/a-compaction-that-reads-little.md). Compacting a database that is not in memory.
@@ -121,6 +122,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [A tenant's own authority](decisions/a-tenants-own-authority.md). Admitting its certificates, while they can name no part of the fleet.
 - [The write p99 under load](decisions/gate-tail.md). Where the write p99 came from.
 - [Proposing a lost write again](decisions/proposing-again.md). Saving the writes that a dead leader took.
+- [Cheaper syncs](decisions/cheaper-syncs.md). Writing ahead, fewer commits, and why there is no shared log, shared process or Raft loop of our own.
 - [The cost of a quiet member](decisions/quiet-members.md). What an idle member costs.
 - [What a fleet costs before the fault](decisions/cost-under-load.md). What a fleet costs before the fault.
 - [Only a request or trouble gives a member work](decisions/density.md). Each change to a member's CPU and memory.

@@ -40,3 +40,5 @@ Three of the compactions above, of 2,250 rows each, then ran at once on one disk
 **The median halved, and the p99 showed no gain.** The noise is larger than the effect that was looked for. The test was also too kind: this disk caps reads and writes apart, at 3,000 each, and three compactions made at most 2,000 of each a second. A cloud disk counts them together. It needs measuring again on a quiet host, with more members.
 
 Boots, copies and defragmentations keep their own turns, and a compaction does not slow down for a copy. By arithmetic from the table above, hourly compactions take 16% of the requests of a disk with 17 members, and those every five minutes take 24%.
+
+This counting of workers has since given way to [one budget for the machine](one-budget-for-a-disk.md).

@@ -34,3 +34,5 @@ the boots. A weight for each process in the kernel's I/O scheduler would meet bo
 [Later](filling-joiners.md#other-clusters-writes) a copy came to stay below the cap for 30 s after each meeting.
 
 Reads are not paced: a boot keeps 4 MB in flight. Nor is a rewrite's copy of a database, or a defragmentation. `storm-real` itself was not run again.
+
+A copy's own search for the cap has since given way to [one budget for the machine](one-budget-for-a-disk.md).

@@ -40,8 +40,6 @@ type hearing struct {
 	// ignored is a leader that is taken for dead, whatever it says.
 	ignored atomic.Uint64
 	told    atomic.Pointer[told]
-	// last is the api.Uptime of any peer's last message.
-	last atomic.Int64
 	// electing is held while a leader that is down is being replaced.
 	electing sync.Mutex
 
@@ -84,7 +82,6 @@ func (h *hearing) hear(m *raftpb.Message) {
 	defer h.mu.Unlock()
 	peer := h.of(fleet.MemberID(m.GetFrom()))
 	peer.raft = now
-	h.last.Store(int64(now))
 	if t := m.GetType(); t == raftpb.MsgApp || t == raftpb.MsgHeartbeat || t == raftpb.MsgSnap {
 		h.leader, h.rival = now, rival{}
 	} else if t == raftpb.MsgPreVote || t == raftpb.MsgVote {

@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,14 +51,14 @@ func (d *doubts) prepare() {
 }
 
 // A leader that wakes from a pause may have been replaced, and has yet to read that. If it logged a proposal first, its term would not
-// end whole, and each comparison that fails when it is proposed again would have an unknown outcome (rule 20). So once it finds
-// that it was doubted, it takes no proposal for catchUpFor.
-const catchUpFor = 5 * time.Millisecond
+// end whole, and each comparison that fails when it is proposed again would have an unknown outcome (rule 20). So proposals
+// wait for catchUpFor after a tick that was awayAfter late, and after a follower's doubt.
+const awayAfter, catchUpFor = 20 * time.Millisecond, 10 * time.Millisecond
 
-// letPeersGoFirst comes before each proposal. After a silence, the peers' messages may be waiting to be read, as the client's was.
-func (p *raftPort) letPeersGoFirst() {
-	if api.Now().Sub(api.Uptime(p.hearing.last.Load())) >= detect.LeaderWait {
-		runtime.Gosched()
+// catchUp comes before each proposal. The late tick itself may have yet to run.
+func (t *ticks) catchUp(ctx context.Context) {
+	if now := api.Now(); now.Sub(api.Uptime(t.due.Load())) >= awayAfter || now.Sub(api.Uptime(t.back.Load())) < catchUpFor {
+		pace.Sleep(ctx, catchUpFor)
 	}
 }
 
@@ -67,7 +66,7 @@ func (p *raftPort) letPeersGoFirst() {
 func (p *raftPort) hearWakeUp(m *raftpb.Message) {
 	if m.GetIndex() == 0 {
 		p.wake()
-		time.AfterFunc(catchUpFor, p.holdProposals())
+		p.ticks.back.Store(int64(api.Now()))
 		return
 	}
 	select {

@@ -60,7 +60,6 @@ func (p *raftPort) Propose(ctx context.Context, data []byte) error {
 }
 
 func (p *raftPort) propose(ctx context.Context, data []byte) error {
-	p.letPeersGoFirst()
 	entry := &proposal{ctx: ctx, began: time.Now(), data: data}
 	hand := func(ctx context.Context) error { return p.toLeader(ctx, entry, data) }
 	if !ofTenant(ctx) {
@@ -80,6 +79,7 @@ func (p *raftPort) propose(ctx context.Context, data []byte) error {
 
 // inTurn hands a proposal on once nothing holds it back.
 func (p *raftPort) inTurn(ctx context.Context, data []byte, hand func(context.Context) error) error {
+	p.ticks.catchUp(ctx)
 	if err := p.unapplied.awaitRoom(ctx); err != nil {
 		return err
 	}

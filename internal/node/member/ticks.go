@@ -23,6 +23,8 @@ type ticks struct {
 	// every is a time.Duration, and stirred an api.Uptime.
 	every, stirred atomic.Int64
 	hurry          chan struct{}
+	// due is the api.Uptime of the next tick, and back is when the process last seemed to have been away.
+	due, back atomic.Int64
 	// wakes times how late its timers are, which shows whether the process gets a core.
 	wakes timedWaits
 	// seen is used only by paceTicks.
@@ -38,10 +40,14 @@ func (n *node) driveTicks() {
 		for {
 			pause := beat.Until(time.Duration(t.every.Load()))
 			due := api.Now().Add(pause)
+			t.due.Store(int64(due))
 			select {
 			case <-time.After(pause):
 				t.wakes.endSince(due)
 			case <-t.hurry:
+			}
+			if now := api.Now(); now.Sub(due) >= awayAfter {
+				t.back.Store(int64(now))
 			}
 			select {
 			case raft <- time.Now():

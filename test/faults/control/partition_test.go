@@ -180,7 +180,9 @@ func TestDowntimeIsReportedWholeWhenTheOperatorsChange(t *testing.T) {
 		s.recovered(r)
 		h, err := access.Read(s.ctx, s.Admin, api.GetHistory, "a")
 		require.NoError(s, err)
-		i := slices.IndexFunc(h.Certificates, func(c fleet.Certificate) bool { return c.Generation == r.Generation+1 })
+		// An heir that was told to recover before its keeper was missed uses up a generation, which has no certificate.
+		i := slices.IndexFunc(h.Certificates, func(c fleet.Certificate) bool { return c.Generation > r.Generation })
+		require.GreaterOrEqual(s, i, 0, "no certificate follows generation %d", r.Generation)
 		require.WithinRange(s, h.Certificates[i].DownSince, blocked.Add(-patience), blocked)
 	}
 	t.Run("a volume returns", func(t *testing.T) {

@@ -131,7 +131,7 @@ func (a *agent) vet(s *slot, permit message.Permit) (*volume.Lock, volume.Manife
 	}
 	refusal := MayRun(m, permit)
 	if refusal == nil {
-		t, err := a.readLocked(s, lock, m, etcddir.Read)
+		t, err := a.readLocked(s, lock, m, a.readerFor(s, false, etcddir.ReadToStart))
 		refusal = finding(err)
 		if refusal == nil {
 			refusal = evidence.Sound(t, id, permit.Floor.Merge(a.floors.member(id)))

@@ -30,7 +30,7 @@ func (a *agent) testify(ctx context.Context, req message.TestifyRequest) (fleet.
 	t, err := inTurn(ctx, a, s, true, func() (fleet.Testimony, error) {
 		pending = req.Thorough && a.scrubFirst(s, req.Seal != 0)
 		if req.Seal == 0 {
-			t, err := a.readUnsealed(s, req.VolumeRef)
+			t, err := a.readUnsealed(s, req.VolumeRef, a.readerFor(s, req.Thorough, etcddir.ReadToStart))
 			if t.Disk != nil {
 				// It is only a lower bound, so one that a failure cut short is as true.
 				t.Disk.Reached, _ = etcddir.Reached(volume.DataDir(s.dir), *t.Disk)
@@ -127,18 +127,22 @@ func (a *agent) sealAndRead(s *slot, req message.TestifyRequest) (fleet.Testimon
 		return fleet.Testimony{}, err
 	}
 	a.glance(s)
-	// A recovery waits for this, and may want only the end of the log. A start reads it all.
-	read := etcddir.ReadRecent
-	a.locked(func() {
-		if req.Thorough || s.doubted || s.view.doubted {
-			read = etcddir.Read
-		}
-	})
-	return a.readLocked(s, lock, m, read)
+	// A recovery waits for this, and may want only the end of the log.
+	return a.readLocked(s, lock, m, a.readerFor(s, req.Thorough, etcddir.ReadRecent))
+}
+
+// readerFor returns the usual reader, unless there is reason to read all of the volume's log.
+func (a *agent) readerFor(s *slot, thorough bool, usual reader) reader {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if thorough && !s.longScrub.awaited() || s.doubted || s.view.doubted { // testimony that awaits its scrub is not used
+		return etcddir.Read
+	}
+	return usual
 }
 
 // readUnsealed reads a volume and changes nothing.
-func (a *agent) readUnsealed(s *slot, ref message.VolumeRef) (fleet.Testimony, error) {
+func (a *agent) readUnsealed(s *slot, ref message.VolumeRef, read reader) (fleet.Testimony, error) {
 	v := a.glance(s)
 	if v.unreadable != nil || !Owns(v.manifest, ref) {
 		return a.unowned(s, ref, v, a.seals.through(ref)), nil
@@ -153,7 +157,7 @@ func (a *agent) readUnsealed(s *slot, ref message.VolumeRef) (fleet.Testimony, e
 		// The mark comes first in a freeze, so it does not show that the log has stopped.
 		return fleet.Testimony{}, fleet.Refuse(fleet.Unchecked, "the member on volume %s is being frozen", s.id)
 	}
-	t := a.read(s, m, etcddir.Read)
+	t := a.read(s, m, read)
 	t.Running = alive && m.Sealed()
 	if t.Running && a.glance(s).manifest.Identity != m.Identity {
 		return fleet.Testimony{}, fleet.Refuse(fleet.Unchecked, "the member on volume %s was carried while it was read", s.id)

@@ -29,6 +29,7 @@ func Prefetch(dataDir string) error {
 	if err != nil {
 		return err
 	}
+	names = recent(names, m.LastMark())
 	if info, err := os.Stat(m.DB()); err == nil && info.Size() > prefetchUpTo || sums.StartsQuickly(m.DB(), m.Index()) {
 		return prefetch(pathsOf(m, names))
 	}

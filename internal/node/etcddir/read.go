@@ -46,6 +46,12 @@ func ReadRecent(dataDir string) (*fleet.Disk, error) {
 	return c.disk, err
 }
 
+// ReadToStart is ReadRecent, and also checks all that etcd reads when it boots.
+func ReadToStart(dataDir string) (*fleet.Disk, error) {
+	c, err := readFrom(dataDir, walfile.Locate(dataDir).LastMark())
+	return c.disk, err
+}
+
 // recentSegments are always read. They reach back far further than a running member lags.
 const recentSegments = 4
 

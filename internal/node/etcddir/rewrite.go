@@ -75,7 +75,11 @@ func Rewrite(dataDir string, t Target) error {
 
 // material reads what the target is made from, and says whether that is all the directory holds.
 func (t Target) material(dataDir string) (from contents, whole bool, err error) {
-	c, err := read(dataDir)
+	var needed fleet.Index // all of the log, unless the history carries on as it is
+	if t.From == nil && t.Origin.Kind() == fleet.SameHistory {
+		needed = t.KeepFrom
+	}
+	c, err := readFrom(dataDir, needed)
 	if t.usesData() {
 		if err != nil && (c.disk == nil || t.Kind != fleet.AsSource || t.Origin.Kind() == fleet.SameHistory) {
 			return c, false, err

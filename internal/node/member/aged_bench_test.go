@@ -34,7 +34,7 @@ import (
 
 var (
 	agedKeys  = flag.Int("keys", 100_000, "how many values of 1 KB BenchmarkAgedMember has")
-	agedSteps = flag.String("steps", "start,start,start,compact,compact-little,recover,scrub,defragment", "what it does to them")
+	agedSteps = flag.String("steps", "long-log,start,start,start,compact,compact-little,recover,scrub,defragment", "what it does to them")
 	capDisk   = flag.String("cap", "", "a command that caps its disk, once the database has been made")
 )
 
@@ -58,6 +58,10 @@ func BenchmarkAgedMember(b *testing.B) {
 	a.measure("a start with no index", a.boot)
 	a.awaitQuickStart()
 	for step := range strings.SplitSeq(*agedSteps, ",") {
+		if step == "long-log" { // as a member has that has run for days
+			a.lengthenLog()
+			continue
+		}
 		a.update(map[string]int{"start": 3000, "recover": 3000, "compact": 27_000, "compact-little": 2250}[step])
 		if a.kill(); step == "recover" {
 			a.evict()
@@ -72,7 +76,10 @@ func BenchmarkAgedMember(b *testing.B) {
 	}
 }
 
+// boot reads the volume first, as an agent does.
 func (a *aged) boot() {
+	go etcddir.Prefetch(a.dataDir()) //nolint:errcheck // the boot meets the same error
+	require.NoError(a.b, errOf(etcddir.ReadToStart(a.dataDir())))
 	a.start()
 	for ready := false; !ready; time.Sleep(10 * time.Millisecond) {
 		state, err := a.look(0)
@@ -118,6 +125,14 @@ func (a *aged) update(keys int) {
 	}
 	if require.NoError(a.b, group.Wait()); keys > 0 {
 		fmt.Printf("after %d updates it had %d MB of its own\n", keys, ownMemory(a.cmd.Process.Pid))
+	}
+}
+
+// lengthenLog fills the log that is kept for others with transactions that change nothing.
+func (a *aged) lengthenLog() {
+	client, value := a.client(), strings.Repeat("x", 1<<20)
+	for range a.state().Bytes / keptPart >> 20 {
+		require.NoError(a.b, errOf(client.Txn(a.b.Context()).If(clientv3.Compare(clientv3.Version("none"), ">", 0)).Then(clientv3.OpPut("none", value)).Commit()))
 	}
 }
 

@@ -38,3 +38,12 @@ func (m *member) limitKeptLog() (files uint, _ error) {
 	needed, err := m.log.Load().memory.Limit(entries, files)
 	return max(needed, KeptLogFiles(size)), err
 }
+
+// skipOldLog keeps etcd's boot from reading the log that is kept for others, if that is most of the log.
+func skipOldLog(dir walfile.Dir) (undo func()) {
+	names, _ := dir.Segments() // etcd meets the same error
+	if needed := len(walfile.From(names, dir.LastMark())); len(names) > 2*needed {
+		return etcdhooks.SkipOldLog(dir.WAL(), len(names)-needed)
+	}
+	return func() {}
+}

@@ -237,7 +237,9 @@ func (m *member) boot(ctx context.Context) error {
 		PaceSweep: m.paceSweeps(), WritePages: m.node.port.share.writePages,
 		NewStore: m.newStore, IndexDir: walfile.Locate(m.dataDir()).Index(), Alone: true,
 	}
-	if m.node.EtcdServer, err = m.node.sums.NewServer(config); err != nil {
+	readAll := skipOldLog(walfile.Locate(m.dataDir()))
+	m.node.EtcdServer, err = m.node.sums.NewServer(config)
+	if readAll(); err != nil {
 		return fmt.Errorf("booting etcd: %w", err)
 	}
 	if err := etcddir.DropLeftovers(m.dataDir()); err != nil { // this boot may have repaired the log

@@ -16,6 +16,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/slow"
+	"requorum/internal/node/etcddir"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
 )
@@ -150,4 +151,22 @@ func TestAMemberWhoseFileGrowsAfterAStartFindsItsFreePages(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAStartReadsNoneOfTheLogThatIsKeptForOthers(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	c := newCluster(t)
+	p := c.form(1)[0]
+	p.burst()
+	p.burst()
+	p.kill()
+	files, err := walfile.LogFiles(p.dataDir())
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(files[1].Path, []byte("\x08\x00\x00\x00\x00\x00\x00\x00not a record"), 0o600))
+	require.True(t, fleet.IsDamage(errOf(etcddir.Read(p.dataDir()))))
+
+	require.NoError(t, errOf(etcddir.ReadToStart(p.dataDir())))
+	serve(time.Hour, p.run())
+	require.Equal(t, "after the mark", c.get(p.client(), "applied"))
 }

@@ -77,6 +77,7 @@ func (c Cluster) Contradiction(m Marks) string {
 	switch {
 	case m.UID != c.UID || c.HasRetired(m.Volume): // a rebuild retires what it can't account for
 	case c.Will.At(WillInEffect) && m.Identity == c.Will.Heir && m.SealedThrough <= closed && m.Opened <= c.Opened:
+	case c.joinsHeir(m.Identity) && m.SealedThrough <= closed && m.Opened <= c.Opened:
 	case c.WasSkipped(m.Generation()) && m.Opened < m.Generation():
 	case m.Generation() > c.Generation || uint32(m.Member) > c.Serial:
 		return fmt.Sprintf("it never issued member %s, which is on volume %s", m.Member, m.Volume)

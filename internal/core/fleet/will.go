@@ -201,6 +201,13 @@ func (c *Cluster) WillAllows(cert Certificate) *Refusal {
 	return nil
 }
 
+// joinsHeir reports whether a will is in effect, and its heir may have given one of the other survivors that identity.
+func (c *Cluster) joinsHeir(id Identity) bool {
+	w := c.Will
+	return w.At(WillInEffect) && id.Volume != w.Heir.Volume && w.Voter(id.Volume).Tenure != "" &&
+		id.Member.Generation() == w.Heir.Generation() && id.LineageOf() == w.Heir.LineageOf()
+}
+
 // endWill goes with the close of a generation. A will in effect may have begun the next one, so that is closed too. It is
 // void, like that of an override which lapsed, unless SeatHeir is called.
 func (c *Cluster) endWill() {

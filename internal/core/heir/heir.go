@@ -5,6 +5,7 @@
 //	Recovery.Seals       are the calls that freeze the heir and the other survivors, and seal the mirrors
 //	Recovery.Testified   takes each answer, and returns the carry once the evidence proves an origin
 //	Recovery.Leads       takes the heir's state, and says when its gate may open
+//	Recovery.Rejoin      then says how to bring back the other survivor, if there is one
 //
 // No operator and no ledger is on that path. If anything goes wrong the heir only stops, and an operator contests the will.
 package heir

@@ -26,6 +26,13 @@ type Word struct {
 	DownSince time.Time `json:"downSince,omitzero"`
 }
 
+// RejoinRequest has a frozen survivor join the generation that its heir has opened. Its gate opens with that.
+type RejoinRequest struct {
+	// Tenure is the survivor's, as the will names it.
+	Tenure  fleet.Tenure   `json:"tenure"`
+	Rewrite RewriteRequest `json:"rewrite"`
+}
+
 // HeirStage is what has become of a will at its heir.
 type HeirStage string
 

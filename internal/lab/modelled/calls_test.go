@@ -15,7 +15,7 @@ import (
 // unmodelled has each call of a real agent that the model may lack, and why no modelled run makes it.
 // A run that makes one all the same reports it in MissingCalls.
 var unmodelled = map[string][]string{
-	"a modelled heir calls no other agent, and no ledger is rebuilt": {"AwaitAlarm", "ExpectHeir", "FreezeForHeir", "ReadTailForHeir", "SealMirrorForHeir", "SurveyVolume"},
+	"a modelled heir calls no other agent, and no ledger is rebuilt": {"AwaitAlarm", "ExpectHeir", "FreezeForHeir", "ReadTailForHeir", "RejoinForHeir", "SealMirrorForHeir", "SurveyVolume"},
 	"it is between machines, and the model does that in memory":      {"FollowFloors", "KeeperLink", "ReadOwnMirror"},
 	"only a ledger that is in doubt or is rebuilt asks":              {"ClaimLedger", "GetInventory", "ListDeletionOrders", "ListDeletions", "ListMirrors", "ListRevoked", "RaiseLedgerFloor", "ReadPolicy", "ReadRecordCopy"},
 	"a modelled fleet has the newest version":                        {"AskRelease"},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/heir"
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
 )
@@ -59,6 +60,15 @@ func (w *world) heirOpened(will *fleet.Will) {
 	}
 }
 
+// heirBringsBack checks the one change of members that a will stands in for the record of (rule 9).
+func (w *world) heirBringsBack(will *fleet.Will, rejoin heir.Rejoin) {
+	add, to := rejoin.Add.Proposal, rejoin.Rewrite.Rewrite.To
+	if add.Kind != fleet.AddLearner || add.Member != to.Member || len(add.From) != 1 || will.Voter(to.Volume).Tenure == "" {
+		w.breach("an heir only adds a survivor as a learner", "it asks for %v in %v", add.Change, add.From)
+	}
+	w.truth.proposals, w.truth.broughtBack = append(w.truth.proposals, add), to
+}
+
 // forgetPresumed takes back the last opening if only a contest presumed it, and a rebuilt record lacks it. A contest goes by
 // a commit that the heir may have had only in memory, so the volumes need not show it. No client has seen that generation,
 // and the next one is then checked against the writes of the one before.
@@ -88,6 +98,11 @@ func (w *world) willRecorded(before, after fleet.Cluster) {
 			w.truth.contestedAt = w.now
 		}
 		w.reached("will "+string(now.Stage), w.volume(now.Heir.Volume), nil)
+	}
+	if to := w.truth.broughtBack; was.Unsettled() && after.Opened != before.Opened && after.Opened == to.Generation() {
+		if m := after.Member(to.Volume); m == nil || m.ID != to.Member {
+			w.breach("the record gives a survivor the ID that its heir did", "%v is not in %s", to, describe(after))
+		}
 	}
 	released := slices.ContainsFunc(after.Mirrors, func(m fleet.Mirror) bool { return m.State == fleet.Released && !slices.Contains(before.Mirrors, m) })
 	switch {

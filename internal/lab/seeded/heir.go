@@ -174,6 +174,41 @@ func (r *heirRun) leads(id fleet.Identity, state *message.MemberState) {
 	r.m.slot(r.d).opened = id
 	r.m.spreadLease()
 	r.m.w.reached("heir opens", r.d, nil)
+	if rejoin := r.Rejoin(); rejoin != nil && r.m.w.wills.tenures%3 != 0 { // or else the survivor has no clients, and is left to an operator
+		r.bringBack(*rejoin)
+	}
+}
+
+// bringBack makes each call once. The heir's reply does not wait for that here, so an operator races with it.
+func (r *heirRun) bringBack(rejoin heir.Rejoin) {
+	w, to, req := r.m.w, r.m.w.machine(rejoin.Machine), rejoin.Rewrite
+	d := w.volume(req.Rewrite.To.Volume)
+	w.heirBringsBack(r.pass.Cluster.Will, rejoin)
+	add := func() {
+		if s := r.m.slot(r.d); s.process != nil && s.identity == rejoin.Add.Identity {
+			p := s.process
+			w.after(p.actor, w.latency(), func() {
+				p.changeMembership(rejoin.Add.Proposal, func(refusal *fleet.Refusal) {
+					if refusal == nil {
+						w.count("survivor added by its heir")
+						w.after(r.life, w.latency(), func() { r.Added(rejoin.Add.Proposal) })
+					}
+				})
+			})
+		}
+	}
+	w.send(r.m.host, to.agent, func() {
+		if to.slot(d).wills.Admits(message.TestifyRequest{Tenure: req.Tenure}) != nil {
+			return
+		}
+		to.rewrite(d, req.Rewrite, func(refusal *fleet.Refusal) {
+			if refusal == nil {
+				to.slot(d).opened = req.Rewrite.To
+				to.spreadLease()
+				w.send(to.host, r.life, add)
+			}
+		})
+	})
 }
 
 // giveVerdict is one write of the ledger, which every later read of the record includes (rule 24). The operator then

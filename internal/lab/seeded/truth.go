@@ -55,6 +55,8 @@ type truth struct {
 	// contested is set while a closed generation is put on record as one that may have opened.
 	contested   bool
 	contestedAt time.Duration
+	// broughtBack is the last survivor that an heir gave a new ID.
+	broughtBack fleet.Identity
 	// carried has the member that kept its ID into each generation.
 	carried map[fleet.Generation]fleet.MemberID
 }

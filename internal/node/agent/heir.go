@@ -21,6 +21,7 @@ import (
 //	fetchTail    copies the entries that the heir lacks from the logs that have them
 //	carry        makes the heir the only voter of its generation, with the standbys as its mirrors
 //	open         hands it the machine's lease, once both standbys have its log
+//	bringBack    makes the other survivor a learner, if there is one and its clients are waiting
 //
 // No operator and no ledger is on that path. After any failure the heir only stops, and an operator contests the will.
 
@@ -119,7 +120,7 @@ func (r *heirRun) run() {
 	if err != nil {
 		slog.Warn("the heir has stopped", "volume", r.s.id, "will", r.will.ID, "why", err)
 	} else {
-		slog.Info("opened under the will", "volume", r.s.id, "generation", r.will.Heir.Generation(), "took", time.Since(r.heard))
+		slog.Info("opened under the will", "volume", r.s.id, "generation", r.will.Heir.Generation(), "took", r.ends[fleet.StageServing])
 	}
 }
 
@@ -176,7 +177,36 @@ func (r *heirRun) recover(ctx context.Context) error {
 		later.Proved = state.Proved
 		state = *later
 	}
+	r.ends[fleet.StageServing] = time.Since(r.heard)
 	r.a.reached("will: opened")
+	if err := r.bringBack(ctx); err != nil {
+		slog.Info("the other survivor is left to an operator", "volume", r.s.id, "why", err)
+	}
+	return nil
+}
+
+// bringBack makes each call once, since an operator does the same when it records the recovery.
+func (r *heirRun) bringBack(ctx context.Context) error {
+	var rejoin *heir.Rejoin
+	r.a.locked(func() { rejoin = r.Rejoin() })
+	if rejoin == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, heirCheck) // the reply to the word waits meanwhile
+	defer cancel()
+	rejoined, err := api.RejoinForHeir.Call(ctx, r.a.sharer.client, r.word.Agents[rejoin.Machine], rejoin.Rewrite)
+	if err != nil || !rejoined {
+		return err
+	}
+	r.a.reached("will: rejoined")
+	p, err := r.a.processOf(r.will.Heir)
+	if err != nil {
+		return err
+	}
+	if _, err := api.Propose.Call(ctx, r.a.members, p.Address.Control, rejoin.Add); err != nil {
+		return err
+	}
+	r.a.locked(func() { r.Added(rejoin.Add.Proposal) })
 	return nil
 }
 

@@ -29,6 +29,7 @@ func (a *agent) willRoutes(mux *http.ServeMux) {
 	api.SealMirrorForHeir.Handle(mux, a.sealMirrorForHeir)
 	api.AwaitAlarm.Handle(mux, a.watchAlarm)
 	api.FreezeForHeir.Handle(mux, a.freezeForHeir)
+	api.RejoinForHeir.Handle(mux, a.rejoinForHeir)
 	api.ReadTailForHeir.HandleStream(mux, a.readTailForHeir)
 }
 
@@ -92,6 +93,35 @@ func (a *agent) freezeForHeir(ctx context.Context, req message.TestifyRequest) (
 		return none, err
 	}
 	return t, nil
+}
+
+// rejoinForHeir leaves a survivor that holds no call to an operator, since its syncs would compete with other clusters' recoveries.
+func (a *agent) rejoinForHeir(ctx context.Context, req message.RejoinRequest) (rejoined bool, _ error) {
+	to := req.Rewrite.To
+	if err := a.expectTenure(message.TestifyRequest{VolumeRef: refOf(to), Tenure: req.Tenure}); err != nil {
+		return false, err
+	}
+	var allowed, awaited bool
+	a.locked(func() {
+		if s := a.slots[to.Volume]; s != nil && s.proc != nil {
+			allowed, awaited = s.proc.frozen && MayRejoin(s.facts(), a.seals.through(refOf(to)), req.Rewrite), s.proc.state.Calls > 0
+		}
+	})
+	if !allowed {
+		return false, fleet.Refuse(fleet.Mismatch, "no frozen member on volume %s can join generation %d as it runs", to.Volume, to.Generation())
+	} else if !awaited {
+		return false, nil
+	}
+	if _, err := a.rewrite(ctx, req.Rewrite); err != nil {
+		return false, err
+	}
+	a.locked(func() {
+		if s := a.slots[to.Volume]; s != nil {
+			s.opened = to
+		}
+	})
+	a.spreadLease()
+	return true, nil
 }
 
 func (a *agent) sealMirrorForHeir(ctx context.Context, id fleet.MirrorID) (fleet.MirrorTestimony, error) {

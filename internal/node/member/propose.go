@@ -51,6 +51,9 @@ func (m *member) propose(ctx context.Context, req message.ProposeRequest) (none 
 	if err := m.expectLeader(req.Identity); err != nil {
 		return none, err
 	}
+	if rpc.Caller(ctx).Role == pki.Agent && (req.Proposal.Kind != fleet.AddLearner || rpc.Caller(ctx).Name != string(m.Machine)) {
+		return none, fleet.Refuse(fleet.Denied, "only a member's own agent may ask it for a change, and only to add a learner")
+	}
 	if m.proposing.Swap(true) {
 		return none, fleet.Refuse(fleet.Busy, "another membership change is in progress")
 	}

@@ -13,8 +13,8 @@ import (
 // identity is refused with fleet.Mismatch, since addresses are reused.
 var (
 	LookMember = rpc.New[LookRequest, message.MemberState]("member/look", pki.Operator, pki.Agent)
-	// Propose makes one membership change, and returns when the leader has applied it.
-	Propose = rpc.New[message.ProposeRequest, rpc.None]("member/propose", pki.Operator)
+	// Propose makes one membership change, and returns when the leader has applied it. An agent may only add a learner.
+	Propose = rpc.New[message.ProposeRequest, rpc.None]("member/propose", pki.Operator, pki.Agent)
 	// HandOver asks the leader to pass leadership on, or a follower to elect another.
 	HandOver = rpc.New[message.HandOverRequest, rpc.None]("member/hand-over", pki.Operator)
 	// RaiseAlarm commits etcd's CORRUPT alarm, which shuts every gate and freezes the keys.

@@ -36,6 +36,8 @@ var (
 	// SealMirrorForHeir is TestifyMirror with a seal, and FreezeForHeir is Testify with a seal that spares the process.
 	SealMirrorForHeir = rpc.New[fleet.MirrorID, fleet.MirrorTestimony]("keeper/seal-for-heir", pki.Agent)
 	FreezeForHeir     = rpc.New[message.TestifyRequest, fleet.Testimony]("agent/freeze-for-heir", pki.Agent)
+	// RejoinForHeir is Rewrite for a frozen survivor, and then OpenGate. It reports false, and does nothing, if no client waits there.
+	RejoinForHeir = rpc.New[message.RejoinRequest, bool]("agent/rejoin-for-heir", pki.Agent)
 	// ReadTailForHeir is ReadTail.
 	ReadTailForHeir = rpc.New[HeirsTailRequest, rpc.None]("agent/read-tail-for-heir", pki.Agent)
 )

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/drill"
@@ -59,6 +60,25 @@ func majoritysZone(w *fleet.Will) string {
 	return string(w.Voters[slices.IndexFunc(w.Voters, func(v fleet.WillVoter) bool { return v.Tenure == "" })].Site.Zone)
 }
 
+// otherSurvivors are the members outside that zone, but for the heir.
+func (s *stage) otherSurvivors(r fleet.Cluster) []sim.Process {
+	return slices.DeleteFunc(s.membersIn(r.Spec.Name, "all"), func(p sim.Process) bool {
+		return p.Name == string(r.Will.Heir.Volume) || r.Will.Voter(fleet.VolumeID(p.Name)).Tenure == ""
+	})
+}
+
+// keepCalling sees to it that a call waits at a survivor. Its heir would otherwise leave it to an operator.
+func (s *stage) keepCalling(client *clientv3.Client) (stop func()) {
+	ctx, stop := context.WithCancel(s.ctx)
+	must(client.Get(ctx, "k"))(s)
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			_, _ = client.Get(ctx, "k")
+		}
+	}()
+	return stop
+}
+
 // leaveHeirBehind stops the heir until the majority has writes that it lacks, so that it needs a tail.
 func (s *stage) leaveHeirBehind(r fleet.Cluster) (wake func()) {
 	name, heir := r.Spec.Name, s.membersIn(r.Spec.Name, string(r.Will.HeirsMachine()))
@@ -103,6 +123,9 @@ func (s *stage) loseMajority(r fleet.Cluster, step string, f willFault) (struck 
 		return false
 	})
 	defer s.heal()
+	for _, other := range s.otherSurvivors(r) {
+		defer s.keepCalling(s.dial("a", other))()
+	}
 	if f.stalls {
 		s.disturb(s.membersIn("a", zone), func() { require.NoError(s, s.Fleet.Pause(s.ctx, zone, sim.Keep)) })
 	} else {
@@ -184,7 +207,11 @@ func TestAFaultAtEachStepOfAWill(t *testing.T) {
 			send(syscall.SIGKILL, s.processes(drill.OperatorProcess, "all"))
 		}},
 	} {
-		for half, steps := range map[string][]string{"up to the decision": willSteps[:3], "after it": willSteps[3:]} {
+		later := willSteps[3:]
+		if f.layout == fiveVoters {
+			later = append(slices.Clip(later), "will: rejoined")
+		}
+		for half, steps := range map[string][]string{"up to the decision": willSteps[:3], "after it": later} {
 			t.Run(name+" "+half, func(t *testing.T) {
 				play(t, twoZones(f.layout), func(s *stage) { s.atEachStep(steps, f) })
 			})
@@ -233,10 +260,38 @@ func TestAnHeirThatLagsFetchesItsTail(t *testing.T) {
 func TestAnHeirThatFollowsTheOtherSurvivorActs(t *testing.T) {
 	play(t, twoZones(fiveVoters), func(s *stage) {
 		r := s.willed("a")
-		s.crown("a", slices.DeleteFunc(s.membersIn("a", "z1"), func(p sim.Process) bool { return p.Name == string(r.Will.Heir.Volume) })[0])
+		s.crown("a", s.otherSurvivors(r)[0])
 		r = s.willed("a")
 		s.kill(sim.Keep, "z0")
 		s.byHeir(r)
 		s.revive("all")
+	})
+}
+
+// Nothing reaches the ledger, since the operators never hear the heir's answer while the test waits.
+func TestTheOtherSurvivorsClientsWaitForNoOperator(t *testing.T) {
+	play(t, twoZones(fiveVoters), func(s *stage) {
+		r := s.willed("a")
+		other := s.otherSurvivors(r)[0]
+		client, written := s.dial("a", other), make(chan struct{})
+		defer s.keepCalling(client)()
+		s.lose(func(c call) bool {
+			if c.Moment == after && c.Path == api.TellHeir.Path || c.Moment == before && c.effect().kind != "" {
+				await(s, written)
+			}
+			return false
+		})
+		s.kill(sim.Keep, "z0")
+		ctx, cancel := context.WithTimeout(s.ctx, traffic.Timeout)
+		defer cancel()
+		_, err := client.Put(ctx, "k", "v")
+		opened := s.record("a").Opened
+		close(written)
+		require.NoError(s, err)
+		require.Equal(s, r.Opened, opened)
+		s.recovered(r)
+		s.revive("all")
+		s.whole("")
+		require.Contains(s, s.membersIn("a", "z1"), other, "it is still the same process")
 	})
 }

@@ -26,7 +26,7 @@ The minder's own death needed no new protocol. A gateway that stops already leav
 | The carrier is killed | | 0.21 s | 0.1 s |
 | The carrier is stopped | | 0.46 s | 0.5 s |
 
-With stand-ins for members and no TLS, a new connection is served 12 to 18 ms after the kill. So most of the rest comes after the new carrier's start: it must hear from a member before it gives that a client, and the clients then repeat their handshakes. A standby would save only the first part.
+**Where a crash's time went.** We blamed the busy host, but a quiet one gave the same. A log of each step showed 21 ms for the new carrier's start, 42 ms in which it did nothing, and 85 ms for its 36 handshakes with members, on one core. The 42 ms were a blocking read of its standard input, which kept its only core until Go's slowed monitor took that back. The handshakes can't be skipped, since a client must go to a member that is ready. But a carrier that has lost only its minder still serves, so it now calls at each busy port of its successor, and sends its clients on half a second later. [Performance](../../docs/reference/performance.md#one-failure-at-a-time) has the results.
 
 **A standby for containers.** On Kubernetes the carrier can't outlive the minder, which is its container's first process, and a container that runs out of memory is killed whole. A trivial first process would not help with that. Two pods on each node would, but the Service goes on leading to a dead one for a second or more, and a refused dial costs the back-off again. So the pod has a second container, which shares its network. Both run the same command, and a lock in the directory decides which is in charge, so a restarted container simply becomes the standby. The standby copies the ports again whenever they change, which needs no second protocol for changes.
 

@@ -8,6 +8,8 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -34,8 +36,12 @@ func Carry(ctx context.Context, cfg Config) error {
 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	// A read that blocks would keep the process's only core for 40 ms, just as the clients return.
+	if err := unix.SetNonblock(unix.Stdin, true); err != nil {
+		return err
+	}
 	go func() {
-		_, _ = io.Copy(io.Discard, os.Stdin) // however it ends, the minder has
+		_, _ = io.Copy(io.Discard, os.NewFile(uintptr(unix.Stdin), "minder's life")) // however it ends, the minder has
 		slog.Warn("the gateway's minder has ended, so its carrier goes on until the next gateway starts")
 		stop(succeeded{cfg.Handover.awaitNext()})
 	}()
@@ -53,6 +59,26 @@ func (s succeeded) give(listeners map[string]*net.TCPListener) error {
 		return nil
 	}
 	return sendPorts(s.next, listeners)
+}
+
+// warmFor is ample for the next gateway to have heard the members of a few hundred clusters.
+const warmFor = 500 * time.Millisecond
+
+// warmNext calls at the port of each cluster that is in use, once the next gateway has those. That one then hears the members before
+// this one's clients are sent to it, and they wait only for their own handshakes.
+func (g *gateway) warmNext() {
+	ctx, cancel := context.WithTimeout(g.life, warmFor)
+	defer cancel()
+	g.mu.Lock()
+	for cluster := range g.pools {
+		go func(port string) {
+			if conn, err := new(net.Dialer).DialContext(ctx, "tcp", port); err == nil {
+				conn.Close()
+			}
+		}(g.routes[cluster].Listen)
+	}
+	g.mu.Unlock()
+	<-ctx.Done()
 }
 
 // tellMinder sends signs of life, and each port that is opened or closed. A minder that hangs holds up only this.

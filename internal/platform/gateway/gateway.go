@@ -97,12 +97,16 @@ func (g *gateway) run(ctx context.Context) {
 		}
 	}
 	var give func(map[string]*net.TCPListener) error
-	if orphan, is := errors.AsType[succeeded](context.Cause(ctx)); is {
+	orphan, orphaned := errors.AsType[succeeded](context.Cause(ctx))
+	if orphaned {
 		give = orphan.give
 	} else if g.Handover != nil {
 		give = g.Handover.give
 	}
 	g.ports.close(give)
+	if orphan.next != nil {
+		g.warmNext()
+	}
 	g.seeClientsOff(g.life)
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,7 +19,7 @@ import (
 // package hands out a record only with the later verdicts applied, and one that changes it becomes its version. A swap
 // checks both the record's key and the verdicts' key. Only a record with a will that is made pays for any of this.
 
-// verdictsKey has the verdicts that some record depends on, oldest first.
+// verdictsKey has the last few verdicts, and any that a record still depends on, oldest first.
 const verdictsKey = "verdicts"
 
 type placeVerdicts []fleet.PlaceVerdict
@@ -77,6 +79,18 @@ func (c *cache) latest(name fleet.ClusterName) *Record {
 	return c.records[name]
 }
 
+// eachLatest visits all such records. It needs the lock too.
+func (c *cache) eachLatest(yield func(*Record) bool) {
+	for name, r := range c.records {
+		if w, waits := c.withheld[name]; waits {
+			r = w.Record
+		}
+		if !yield(r) {
+			return
+		}
+	}
+}
+
 // applyVerdicts returns the verdicts as the events leave them. It applies those to the records that have changed,
 // and adds the records that a new one changes.
 func (c *cache) applyVerdicts(events []*mvccpb.Event, changed map[fleet.ClusterName]*Record) (all placeVerdicts, err error) {
@@ -96,16 +110,29 @@ func (c *cache) applyVerdicts(events []*mvccpb.Event, changed map[fleet.ClusterN
 	if event == nil {
 		return all, nil
 	}
-	for name := range c.records {
-		if _, written := changed[name]; !written {
-			was := c.latest(name)
-			if r := all.after(was); r != was {
-				changed[name] = r
+	// Every heir waits for this, so a large fleet's records are gone through on all cores.
+	records := slices.AppendSeq(make([]*Record, 0, len(c.records)), c.eachLatest)
+	var parts sync.WaitGroup
+	for part := range slices.Chunk(records, max(judgeTogether, len(records)/runtime.GOMAXPROCS(0))) {
+		parts.Go(func() {
+			for i, was := range part {
+				if part[i] = all.after(was); part[i] == was {
+					part[i] = nil
+				}
 			}
+		})
+	}
+	parts.Wait()
+	for _, r := range slices.DeleteFunc(records, func(r *Record) bool { return r == nil }) {
+		if _, written := changed[r.Spec.Name]; !written {
+			changed[r.Spec.Name] = r
 		}
 	}
 	return all, nil
 }
+
+// judgeTogether is how many records it takes to repay the waking of a core.
+const judgeTogether = 256
 
 // GiveVerdict puts in effect every will that covers the loss of those places, and returns once the cache has applied that.
 // It writes nothing if there is no such will, or if the fleet is paused.
@@ -131,23 +158,17 @@ func (s *Store) GiveVerdict(ctx context.Context, down []string) (written bool, _
 	return false, fmt.Errorf("the ledger's %s changed under %d attempts to add one", verdictsKey, maxSwaps)
 }
 
-// verdictWrite returns the transaction that adds a verdict, or nil if none is needed. It drops each earlier one that is no
-// record's version: a record that it changed has been written since, and one that it left alone it always will.
+// verdictWrite returns the transaction that adds a verdict, or nil if none is needed.
 func (c *cache) verdictWrite(v fleet.PlaceVerdict) (*pb.TxnRequest, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	needed, inUse := false, map[fleet.VerdictNumber]bool{}
-	for name := range c.records {
-		r := c.latest(name)
-		needed = needed || v.Invokes(&r.Cluster)
-		if r.Will.At(fleet.WillInEffect) {
-			inUse[fleet.VerdictNumber(r.Version)] = true
-		}
-	}
-	if !needed || c.settings.Pause.Active(v.At) {
+	if c.settings.Pause.Active(v.At) || !c.anyInvokedBy(v) {
 		return nil, nil
 	}
-	kept := slices.DeleteFunc(slices.Clone(c.verdicts), func(old fleet.PlaceVerdict) bool { return !inUse[old.Number] })
+	kept := slices.Clone(c.verdicts)
+	if len(kept) >= pruneAt {
+		kept = c.inUse(kept)
+	}
 	value, err := encode(append(kept, v), "")
 	if err != nil {
 		return nil, err
@@ -156,6 +177,30 @@ func (c *cache) verdictWrite(v fleet.PlaceVerdict) (*pb.TxnRequest, error) {
 		Compare: []*pb.Compare{isAt(verdictsKey, c.verdicts.version()), isAt(settingsKey, c.settingsAt)},
 		Success: []*pb.RequestOp{putOp(verdictsKey, value)},
 	}, nil
+}
+
+func (c *cache) anyInvokedBy(v fleet.PlaceVerdict) bool {
+	for r := range c.eachLatest {
+		if v.Invokes(&r.Cluster) {
+			return true
+		}
+	}
+	return false
+}
+
+// pruneAt is how many verdicts there are before the next write drops some. That takes a pass over every record.
+const pruneAt = 8
+
+// inUse drops each verdict that is no record's version. A record that it changed has been written since, and one that
+// it left alone it always will.
+func (c *cache) inUse(all placeVerdicts) placeVerdicts {
+	versions := map[Version]bool{}
+	for r := range c.eachLatest {
+		if r.Will.At(fleet.WillInEffect) {
+			versions[r.Version] = true
+		}
+	}
+	return slices.DeleteFunc(all, func(v fleet.PlaceVerdict) bool { return !versions[Version(v.Number)] })
 }
 
 // swapRecord writes a record, unless a write or a verdict has changed it since r.Version.

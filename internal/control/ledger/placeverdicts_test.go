@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/bubble"
 )
 
-// putWilled stores a cluster with two voters in a zone, and a will against the loss of that.
-func (b *heldBed) putWilled(name string, zone fleet.Zone) Record {
+// willed returns a cluster with two voters in a zone, and a will against the loss of that.
+func willed(name string, zone fleet.Zone) Record {
 	site := func(zone fleet.Zone, machine fleet.MachineID) fleet.Site {
 		return fleet.Site{Zone: zone, Rack: "r", Machine: machine}
 	}
@@ -29,7 +30,11 @@ func (b *heldBed) putWilled(name string, zone fleet.Zone) Record {
 	w.Mirrors = []fleet.WillMirror{{ID: "m", Of: r.Members[0].Volume, Site: site("far", "k")}}
 	w.Standbys = []fleet.WillMirror{{ID: "s1", Site: site("far", "x")}, {ID: "s2", Site: site("far", "y")}}
 	r.Will = w
-	r, err := b.stores[0].Put(b.t.Context(), r, nil)
+	return r
+}
+
+func (b *heldBed) putWilled(name string, zone fleet.Zone) Record {
+	r, err := b.stores[0].Put(b.t.Context(), willed(name, zone), nil)
 	require.NoError(b.t, err)
 	for _, s := range b.stores {
 		require.NoError(b.t, s.Sync(b.t.Context()))
@@ -117,23 +122,23 @@ func TestASwapFailsOnlyIfAVerdictHasChangedItsRecord(t *testing.T) {
 func TestAVerdictIsKeptWhileARecordDependsOnIt(t *testing.T) {
 	bubble.Parallel(t, func(t *testing.T) {
 		b := newWillsBed(t)
-		for i := range 4 {
-			b.putWilled(fmt.Sprint("c", i), fleet.Zone(fmt.Sprint("z", i)))
+		for i := range pruneAt + 1 {
+			name, zone := fmt.Sprint("c", i), fleet.Zone(fmt.Sprint("z", i))
+			b.putWilled(name, zone)
+			require.True(t, b.judge(0, zone.Place().Path()))
+			if i > 0 { // only the first record stays as it was stored
+				_, err := b.stores[1].Carry(t.Context(), b.draw(), fleet.ClusterName(name), func(c *fleet.Cluster) (bool, error) {
+					c.Pause = &fleet.Pause{Until: time.Now().Add(time.Hour)}
+					return true, nil
+				})
+				require.NoError(t, err)
+			}
 		}
-		b.judge(0, "zone/z0")
-		b.judge(0, "zone/z1")
-		_, err := b.stores[1].Carry(t.Context(), b.draw(), "c1", func(c *fleet.Cluster) (bool, error) {
-			c.Pause = &fleet.Pause{Until: time.Now().Add(time.Hour)}
-			return true, nil
-		})
-		require.NoError(t, err)
-		require.NoError(t, b.stores[0].Sync(t.Context()))
-		b.judge(0, "zone/z2")
 		kept, _, err := get[placeVerdicts](t.Context(), b.stores[0], verdictsKey)
 		require.NoError(t, err)
 		require.Len(t, kept, 2)
-		for _, name := range []fleet.ClusterName{"c0", "c1", "c2"} {
-			require.Equal(t, fleet.WillInEffect, b.stageOf(name))
+		for i := range pruneAt + 1 {
+			require.Equal(t, fleet.WillInEffect, b.stageOf(fleet.ClusterName(fmt.Sprint("c", i))))
 		}
 	})
 }
@@ -184,4 +189,25 @@ func TestNobodyLearnsOfAVerdictBeforeTwoMachinesDo(t *testing.T) {
 		b.judge(0, "zone/z0")
 		require.GreaterOrEqual(t, min(<-remembering, <-remembering), 2)
 	})
+}
+
+// BenchmarkAVerdict is an operator's own work on a verdict in a fleet of 40,000, of which 6,000 lose their majority.
+func BenchmarkAVerdict(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		c := newCache()
+		for i := range 40_000 {
+			r := willed(fmt.Sprint("c", i), fleet.Zone(fmt.Sprint("z", i%3)))
+			if r.Version = 1; i >= 18_000 {
+				r.Will = nil
+			}
+			c.records[r.Spec.Name] = &r
+		}
+		b.StartTimer()
+		txn, err := c.verdictWrite(fleet.PlaceVerdict{At: time.Now(), Down: []string{"zone/z0"}})
+		require.NoError(b, err)
+		kv := &mvccpb.KeyValue{Key: []byte(verdictsKey), Value: txn.Success[0].GetRequestPut().Value, ModRevision: 2}
+		require.NoError(b, c.apply(b.Context(), nil, []*mvccpb.Event{{Kv: kv}}, 2))
+		require.True(b, c.records["c0"].Will.Unsettled())
+	}
 }

@@ -41,7 +41,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [No two voters run on one machine](decisions/two-voters-on-one-machine.md). Counting machines, and not disks.
 - [A second survivor rejoins as a learner](decisions/a-second-survivor.md). The other running member of a cluster of five.
 - [Every running member is carried into the new generation](decisions/every-member-is-carried.md). Making a false alarm cheap.
-- [Wills](decisions/wills.md). A survivor that recovers its own cluster: the design, the seeds, and what remains.
+- [Wills](decisions/wills.md). A survivor that recovers its own cluster: the design, verdicts in the ledger, the measurements, the seeds, and what remains.
 - [What hot recovery promises](decisions/promises-of-hot-recovery.md). The promises, as first written.
 - [What hot recovery left open](decisions/open-in-hot-recovery.md). The gaps that the first design admitted.
 

@@ -83,4 +83,4 @@ One run of 4,000 near d32eb3e8, alone on a quiet host, came after both repairs.
 
 **The burst is quieter at the operators, but we have shown no gain in time,** here or in [the storm](timelines.md#the-storm). Neither has a network that drops packets, so only a run on many hosts can show one.
 
-The word is still not as cheap as it should be. Each machine got it 11 times, where two would do. We infer that the zone fell in several pieces, which the operators named differently, and that a saturated model made both relays act. The next step is to gather the pieces of a few milliseconds into one word, and to let a relay skip any word that names no new place.
+The word is still not as cheap as it should be. Each machine got it 11 times, where two would do. We infer that the zone fell in several pieces, which the operators named differently, and that a saturated model made both relays act. [Gathering the pieces](wills.md#the-word-and-recording) later brought that to two.

@@ -34,6 +34,44 @@ So a contest lists the heir's generation as lapsed, and `SeatHeir` turns it into
 
 Taking the generation for opened whenever nothing can be read looked simpler, and is wrong for the same reason as the first point.
 
+## Verdicts in the ledger
+
+A verdict must change hundreds of records for every reader at once, and write none of them. The question was what a record's version then is, since every swap, record copy and look goes by that number.
+
+| option | for | against |
+| --- | --- | --- |
+| Number the verdicts, and have each will note the last that it has heard, as the model does | It needs nothing of etcd | Each verdict changes every will, though it concerns few. A verdict can be dropped only once all of those records have been written again |
+| Every record's version is at least the last verdict's revision, and every swap compares the verdicts' key | One rule | Each verdict fails every swap under way, and makes the record copy on every volume out of date |
+| **A verdict's number is its revision, and it becomes the version of only those records that it changes** | A record needs no new field. A verdict is needed only while it is some record's version | A swap must know whether a later verdict has left its record alone, and the cache tells it that |
+
+We built the third. A record with no will that is made is swapped exactly as before. Any other swap also compares the verdicts' key, and tries again by itself if it lost only to a verdict that does not concern it. A verdict is never batched with swaps, because etcd judges all of a transaction's comparisons before its writes.
+
+The cache treats a record that a verdict changes like any other decision, and withholds it until two places hold the revision. Stopping the whole cache until then would have been simpler, but leases are granted from it.
+
+Every operator that finds a place down asks for a verdict, and the later ones find nothing left to do. Choosing one writer would save a failed write, and would need an answer for when that one has just died.
+
+## The word, and recording
+
+Each operator sends the words of its own clusters as its cache shows the verdict. It gives those clusters no reconciler until their heirs have answered, since a reconciler would look, and try to put the will in effect by a swap of its own. Recording then waits until the operator's other heirs have answered too, for 150 ms at most. It takes one look, which is for the second survivor, and one write. Rejoins that no client waits for go last.
+
+The word carries only the floors that the operator has heard itself. An operator that lacks one for some voter, as after its own start, leaves the word to a reconciler, which first reads the ledger's.
+
+A zone used to fall in pieces, because its racks were last heard up to 15 ms apart. Each piece was a word to every machine, and would now be a verdict that the next one waits for. So a rack that fell silent with its whole zone waits for the zone, and a relay passes on no word that adds nothing. In a model of 3,000 clusters on 432 machines, the 288 that lived were passed 540 words. That is the early word and the verdict for each machine but the relays, where there had been 11.
+
+## Measurements
+
+These are for `storm` on one quiet host of 32 cores, with a quicker scheduler and the fault at 10 s. Each build ran three times, in turn.
+
+| ms after the fault, for the 60 that lost quorum | before wills, 2606dc8d | with wills, as first wired up |
+| --- | --- | --- |
+| The verdict | 144 to 151 | 151 to 154 |
+| The ledger has it | | 163 to 173 |
+| The last gate has opened | 406 to 430 | 277 to 312 |
+| First write, p50 | 402 to 413 | 287 to 293 |
+| First write, p99 | 429 to 442 | **559 to 844** |
+
+The median gained 120 ms, and the p99 got worse. Those were the clients of five-voter clusters that had moved to the survivor which was not the heir, and so waited for its rejoin. An operator picks the source by where the clients are, and a will is made before they move. Gateways now prefer the survivor that the will does.
+
 ## The seeds
 
 `-blow wills` gives the cluster a majority in one zone, waits for its will, and then takes the zone away, truly or not, with faults at each of 13 steps of the will. `-blow 'wills and a disaster'` adds lost and old ledgers, and deletion. Thirteen aimed blows each set one trap. These runs have what the model lacked: Raft's elections, wardens, deletion, an old ledger, pauses and the second survivor's return. They have no mixed versions.
@@ -51,7 +89,7 @@ The model has 17 weakened rules for this design, and two first sketches that fai
 | Each place has its own epoch | None. It needs a verdict that releases mirrors, which is not built |
 | | Six more: a keeper makes a standby anew; a close drops a will in effect; a rebuild takes a contested generation for void; the heir's seals pass for an old ledger; a verdict ignores a pause; a verdict ignores a change of the record |
 
-Three of them weaken the simulation's own ledger or survey, because the product has none of that code yet. They must move to it.
+All of them weaken the product's own code. The ledger's comparisons are not in the simulation, so `placeverdicts_test.go` checks those on a real ledger.
 
 ### Four seeds that failed
 
@@ -70,6 +108,7 @@ With that check mended, and before verdicts were stored in the ledger, 16,000 se
 
 ### Wrong guesses
 
+- We gave an heir 2 s for everything. One with a tail of 40 MB on a busy disk ran out of that, and the contest made its recovery a cold one. The limit is now on time without progress.
 - We first made a will only once every voter's floor showed the last change of members. Three seeds in ten report no floors, so they never had a will, and those are the seeds that test a contest hardest. The condition was not needed, since the heir's verdict counts the memberships itself.
 - "A rebuild voids the will only at the heir" went uncaught for 300 seeds. The keepers deleted the standbys that the rebuilt record did not name, which stopped the heir too. That defence depends on timing, so the blow now keeps those keepers from asking.
 - "The word goes before the verdict is held" went uncaught because the blow's 2 s wait was a multiple of the period at which the ledger raises its floor anyway.
@@ -78,19 +117,16 @@ With that check mended, and before verdicts were stored in the ledger, 16,000 se
 
 - A false verdict that meets an heir whose agent has restarted costs a generation, since the new agent can't vouch that the old one did nothing.
 - After a rebuild of the ledger, a cluster gets no will until its next recovery.
-- A generation that was settled by a contest has no certificate.
+- A generation that was settled by a contest has no certificate. The record lists it, and `audit` names it as not checked.
+- If a standby or the old mirror's keeper fails just before the zone, the heir waits 2 s and the will is contested. The cluster then takes about 3 s, where an operator would have opened on one new mirror.
+- A keeper that loses a standby with its disk is found out only at the cluster's next look.
+- `report` ends an outage when the heir is recorded, which is 50 to 150 ms after it served.
 - An override of a cluster that is held for its heir gives way if the heir's volume returns. Once it has been decided, a standby's return does not stop it. That standby is kept.
 
 ## What remains
 
-`plan.Policy.Wills` must stay off until steps 1 to 5 are done. The simulation's `heir.go` and `keeper.go` show each call that the real parts must make.
-
-1. **Keeper.** Add a call for `message.StandbyRequest`, which syncs a header if `mirror.Judge` allows. Load a standby at a start, count it as intact in `Standing.Admits`, and testify `Unused` and `Sealed`. Delete an unused one on `Standing.Unnamed`. The operator must answer for standbys before `judgeUnlisted`, and lower their `From` to the archive's end. Refresh the standing while the cluster is healthy, so that no read is on the path.
-2. **Agent.** Keep a `heir.Memory` for each volume. Renew its tenure at each start and adoption of a process, and for a survey's read, which needs a field in that request. Check `Admits` under the volume's lock. Report the tenure in `VolumeState`, and in the hints, so that a restart brings a look. Add the call for `message.Word`, with the loop of `heirRun`. Mark the gate open with no copy of the record, as `heirRun.leads` does.
-3. **Access.** Agents may not seal or read tails today. Let a keeper take those calls from the machine that its standing names as the heir's, and a survivor's agent from a caller that names its tenure. The word needs the agents' addresses of the survivors and old keepers too.
-4. **Operator.** Perform the `Standby` and `Word` steps in `execute.go`, and add `plan.WillDue` to `mirrorsDue`. That scans every machine for a cluster with no will, so give it the zones' index first. The ledger's cache and `corroborate.go` already call `Contradiction`, which accepts an heir.
-5. **Whatever assumes that a serving generation is on record.** An heir archives and may be asked for a lease bound before it is recorded. `audit`, `report` and `salvage` must bear a generation with no certificate. `HeldForHeir` needs its own wording in `plan` and in the fence's refusal, which speaks of a rebuild. Then turn the policy on. The planner puts a will in effect by a swap of its own record, so a recovery has one write before it opens.
-6. **Verdicts in the ledger.** Store `PlaceVerdict`s, hand out only `Cluster.After` of them, compare the verdict's number in every swap, and make the write conditional on the fleet's pause. A verdict may be dropped once every record with a will has `Heard` it. Send the word from the verdict's writer, after the news of the place, which raises the heir's alarm. The signed word by rack may name a will only if the heir has that version of the record.
-7. **Rule 24's other half:** a verdict releases a dead keeper's mirror, for the running process alone. It matters on two zones. Add it to `After`, with the model's last weakened rule.
-8. **The second survivor** rejoins once the operator has recorded the heir. To do without that wait, the will must reserve its new ID and its addition.
-9. `explain`, `whatif`, the metric of exposed clusters with no will, and the deletion of `Expect` and `reconcile/ahead.go`. Then a test of real processes with a fault at each of the 13 steps, and the measurements.
+1. **A verdict that releases a dead keeper's mirror,** which is the other half of the model's rule 24. On two zones, each cluster that keeps its majority and loses its keeper still takes a look and a write of its own. It is not a small addition to `After`. Today a release is given only after a look has shown the member running, or after rule 12's wait, and then any process may take it. A verdict has no look, so its release must name one process. If that process has ended, nobody knows whether it took the release, the keeper no longer answers its successor, and the mirror can't show that the volume went back. That needs a new state of a mirror, and the model's last weakened rule, before any product code.
+2. **The word by rack.** An operator makes one call of about 3 KB for each heir, and reads an answer with a certificate. The signed word could name each rack's wills instead, if their heirs held that version of the record and the floors came from the agents.
+3. **A verdict on the early word.** A zone is in doubt 57 ms before it is down. A verdict written then would take the ledger and the words off the path altogether, since an heir waits for its alarm. We left it out because one operator's doubt, with no majority behind it, would then cost every exposed cluster its will for a second or two.
+4. **The second survivor** rejoins only once the operator has recorded the heir. To do without that wait, the will must reserve its new ID and its addition.
+5. **`Expect` and `reconcile/ahead.go` stay.** We had meant to delete them. But the operators still take each step for a lone voter, in the middle of a repair, after a rebuild of the ledger and until an upgrade is finished. The look that reads no ledger also serves the releases of the first item.

@@ -3,6 +3,8 @@ package boltfile
 import (
 	"cmp"
 	"slices"
+
+	"requorum/internal/node/offheap"
 )
 
 // Compactions free pages all over a file, and new rows then go to those pages. So a walk of an old database in the order
@@ -30,8 +32,8 @@ type scan struct {
 	walk
 	root     uint64
 	branches []branch
-	// below gathers the next level.
-	below []limb
+	// arena has their nodes, and the limbs.
+	arena offheap.Arena
 }
 
 // Scan visits a bucket's rows in the file's order, which is no order of their keys. It makes every check that Ascend
@@ -41,34 +43,50 @@ func (f *File) Scan(b Bucket, visit Visitor) error {
 		return f.Ascend(b, nil, visit)
 	}
 	s := scan{walk: walk{File: f, visit: visit}, root: native.Uint64(b)}
-	s.below = []limb{{id: s.root, parent: noParent}}
+	defer s.arena.Free()
+	level := []limb{{id: s.root, parent: noParent}}
 	for range maxDepth {
-		level := s.below
-		s.below = nil
-		slices.SortFunc(level, func(a, b limb) int { return cmp.Compare(a.id, b.id) })
+		above := len(s.branches)
 		if err := s.level(level); err != nil {
 			return err
 		}
-		if len(s.below) == 0 {
+		if level = s.childrenFrom(above); len(level) == 0 {
 			return s.packBranches()
 		}
 	}
 	return damaged(malformed)
 }
 
+// childrenFrom returns the children of the branches from one on, in the file's order.
+func (s *scan) childrenFrom(first int) []limb {
+	var count int
+	for _, b := range s.branches[first:] {
+		count += b.count()
+	}
+	limbs := offheap.Make[limb](&s.arena, count)[:0]
+	for parent := first; parent < len(s.branches); parent++ {
+		for i := range s.branches[parent].count() {
+			limbs = append(limbs, limb{s.branches[parent].child(i), int32(parent), int32(i)})
+		}
+	}
+	slices.SortFunc(limbs, func(a, b limb) int { return cmp.Compare(a.id, b.id) })
+	return limbs
+}
+
 // level takes its first node alone, which shows whether the others are branches or leaves.
 func (s *scan) level(limbs []limb) error {
+	above := len(s.branches)
 	if err := s.take(limbs[0]); err != nil {
 		return err
 	}
 	gap := uint64(leafGap)
-	if len(s.below) > 0 {
+	if len(s.branches) > above {
 		gap = branchGap
 	}
 	return s.readAhead(limbs[1:], gap, s.take)
 }
 
-// take loads a node, and visits its rows or notes its children.
+// take loads a node, and visits its rows or keeps it if it is a branch.
 func (s *scan) take(l limb) error {
 	n, err := s.load(l.id, func() uint64 { return 1 })
 	if err != nil {
@@ -93,9 +111,10 @@ func (s *scan) take(l limb) error {
 		if !n.inOrder(i, low, high) {
 			return damaged(disordered)
 		}
-		s.below = append(s.below, limb{n.child(i), int32(len(s.branches)), int32(i)})
 	}
-	s.branches = append(s.branches, branch{slices.Clone(n[:n.usedBytes()]), high, l})
+	kept := offheap.Make[byte](&s.arena, int(n.usedBytes()))
+	copy(kept, n)
+	s.branches = append(s.branches, branch{kept, high, l})
 	return nil
 }
 

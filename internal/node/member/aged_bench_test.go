@@ -69,6 +69,8 @@ func BenchmarkAgedMember(b *testing.B) {
 			continue
 		} else if a.evict(); step == "start" {
 			a.measure("a cold start", a.boot)
+			time.Sleep(5 * time.Second)
+			fmt.Printf("  5 s later it had %d MB\n", ownMemory(a.cmd.Process.Pid))
 			continue
 		}
 		a.boot()

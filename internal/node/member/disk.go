@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/pace"
+	"requorum/internal/node/sums"
 	"requorum/internal/wire/api"
 )
 
@@ -22,6 +24,8 @@ const (
 	// A reading of the disk that takes longer than reportWait is left to the next report.
 	reportWait     = 30 * time.Millisecond
 	maxReplayBytes = 32 << 20
+	// By the choresOfABoot-th chore, the entries that a boot has read have left its memory.
+	choresOfABoot = 3
 	// The database is committed whenever one quotaPart of its quota has been written.
 	quotaPart = 32
 )
@@ -172,8 +176,11 @@ func (m *member) expectLog() error {
 func (m *member) boundReplay(ctx context.Context) {
 	var marked float64
 	var applied fleet.Index
-	for pace.NextChore(ctx) {
+	for chores := 1; pace.NextChore(ctx); chores++ {
 		applied = m.shedEntries(applied)
+		if chores == choresOfABoot && m.node.sums.Backend().Size() >= sums.QuickStartAbove {
+			debug.FreeOSMemory() // the log that it replayed, which a quiet member would otherwise keep for minutes
+		}
 		if written := logBytes().GetGauge().GetValue(); written-marked > maxReplayBytes {
 			m.node.markDue.Store(true)
 			marked = written

@@ -15,6 +15,7 @@ import (
 	"requorum/internal/durable/budget"
 	"requorum/internal/node/keystore"
 	"requorum/internal/node/keystore/index"
+	"requorum/internal/node/offheap"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/threads"
@@ -118,7 +119,10 @@ func (m *member) scrubInTurn(ctx context.Context, db *sums.Backend) error {
 func (m *member) scrubNow(ctx context.Context, db *sums.Backend) error {
 	defer threads.Toil(1)()
 	began := time.Now()
+	var arena offheap.Arena
+	defer arena.Free()
 	names := rowNames{seed: maphash.MakeSeed(), through: fleet.Revision(m.node.store.Rev())}
+	names.hashes = offheap.Make[uint32](&arena, db.KeyRows()+batchLimit)[:0] // some more may come before the scrub's commit
 	if err := db.ScrubAtPace(ctx, paceScrub(), names.add); err != nil {
 		return err
 	}
@@ -145,16 +149,17 @@ func endTurnIfHung(turn turns.Turn, bytes int64) (stop func() bool) {
 	return time.AfterFunc(copySilence+2*time.Duration(bytes/slowestScrub)*time.Second, turn.End).Stop
 }
 
-// rowNames has a hash of the key and the revision of each row that a scrub has read, to check the index by.
+// rowNames has a hash of the key and the revision of each row that a scrub has read, to check the index by. With 8 million rows,
+// one wrong entry passes one scrub in 500. Each scrub has another seed.
 type rowNames struct {
 	seed   maphash.Seed
-	hashes []uint64
+	hashes []uint32
 	// through is a revision that was applied before the scrub began.
 	through fleet.Revision
 }
 
-func (r *rowNames) hash(key []byte, at rows.Place) uint64 {
-	return maphash.Bytes(r.seed, key) ^ maphash.Comparable(r.seed, at)
+func (r *rowNames) hash(key []byte, at rows.Place) uint32 {
+	return uint32(maphash.Bytes(r.seed, key) ^ maphash.Comparable(r.seed, at))
 }
 
 func (r *rowNames) add(revision, value []byte) {

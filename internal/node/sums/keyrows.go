@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"requorum/internal/core/rows"
+	"requorum/internal/node/offheap"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	shortestRow, longestRow = 1 + 4, binary.MaxVarintLen64 + binary.MaxVarintLen32 + 4
 )
 
-// keyRows is a sorted list, in about five bytes a row. Rows come only at its end.
+// keyRows is a sorted list, in about five bytes a row, outside the heap. Rows come only at its end.
 type keyRows struct {
 	chunks []chunk
 	// last is the place of the last chunk's last row.
@@ -62,7 +63,7 @@ func (c *chunk) all(yield func(keyRow) bool) {
 func (k *keyRows) append(r keyRow) {
 	if n := len(k.chunks); n == 0 || !k.chunks[n-1].add(r, k.last) {
 		if k.pool == nil {
-			k.pool = new(chunkPool)
+			k.pool = newChunkPool()
 		}
 		k.chunks = append(k.chunks, chunk{bytes: k.pool.take()})
 		k.chunks[n].add(r, k.last)
@@ -144,3 +145,26 @@ func (k *keyRows) remove(at keyRow) {
 		}
 	}
 }
+
+// chunkPool has the memory of one list's chunks. That is freed once the pool is out of reach.
+type chunkPool struct {
+	arena *offheap.Arena
+	spare [][]byte
+}
+
+func newChunkPool() *chunkPool {
+	p := &chunkPool{arena: new(offheap.Arena)}
+	runtime.AddCleanup(p, (*offheap.Arena).Free, p.arena)
+	return p
+}
+
+// take returns an empty chunk.
+func (p *chunkPool) take() (chunk []byte) {
+	if n := len(p.spare); n > 0 {
+		chunk, p.spare = p.spare[n-1], p.spare[:n-1]
+		return chunk
+	}
+	return offheap.Make[byte](p.arena, chunkBytes)[:0]
+}
+
+func (p *chunkPool) give(chunk []byte) { p.spare = append(p.spare, chunk[:0]) }

@@ -67,5 +67,5 @@ func TestAnAgedDatabasesChecksumsTakeSixBytesARowOutsideTheHeap(t *testing.T) {
 		}
 	}
 	require.Len(t, slices.Collect(rows.from(keyRow{})), keys)
-	require.Less(t, rows.pool.made*chunkBytes, 6*keys)
+	require.Less(t, (len(rows.chunks)+len(rows.pool.spare))*chunkBytes, 6*keys)
 }

@@ -29,6 +29,13 @@ func (t *Table) Heading() rows.Heading {
 	}
 }
 
+// KeyRows counts the rows of the key bucket.
+func (t *Table) KeyRows() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return int(t.digest.Buckets[keyName].Rows)
+}
+
 // noteAccounts is called between entries, so that a heading never has half of a change of users or roles.
 func (t *Table) noteAccounts() {
 	sum := func(b backend.Bucket) uint64 { return t.digest.Buckets[b.String()].Sum }

@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/boltfile"
+	"requorum/internal/node/offheap"
 )
 
 // scan builds a table from a file, and checks it against the file's digest. It reads the key bucket
@@ -159,9 +160,9 @@ func (s *scan) finish() (*Table, error) {
 	t := s.table
 	var all []keyRow
 	if s.stored != nil { // no row takes up less of the file than it does here
-		room, free := outsideHeap[keyRow](min(max(s.stored.Buckets[keyName].Rows, 0), s.file.Bytes()/keyRowBytes))
-		defer free()
-		all = room[:0]
+		var arena offheap.Arena
+		defer arena.Free()
+		all = offheap.Make[keyRow](&arena, int(min(max(s.stored.Buckets[keyName].Rows, 0), s.file.Bytes()/keyRowBytes)))[:0]
 	}
 	if err := s.keys(context.Background(), func(r keyRow) { all = append(all, r) }); err != nil {
 		return nil, err

@@ -120,7 +120,6 @@ With that check mended, and before verdicts were stored in the ledger, 16,000 se
 - A generation that was settled by a contest has no certificate. The record lists it, and `audit` names it as not checked.
 - If a standby or the old mirror's keeper fails just before the zone, the heir waits 2 s and the will is contested. The cluster then takes about 3 s, where an operator would have opened on one new mirror.
 - A keeper that loses a standby with its disk is found out only at the cluster's next look.
-- `report` ends an outage when the heir is recorded, which is 50 to 150 ms after it served.
 - An override of a cluster that is held for its heir gives way if the heir's volume returns. Once it has been decided, a standby's return does not stop it. That standby is kept.
 
 ## What remains
@@ -128,5 +127,4 @@ With that check mended, and before verdicts were stored in the ledger, 16,000 se
 1. **A verdict that releases a dead keeper's mirror,** which is the other half of the model's rule 24. On two zones, each cluster that keeps its majority and loses its keeper still takes a look and a write of its own. It is not a small addition to `After`. Today a release is given only after a look has shown the member running, or after rule 12's wait, and then any process may take it. A verdict has no look, so its release must name one process. If that process has ended, nobody knows whether it took the release, the keeper no longer answers its successor, and the mirror can't show that the volume went back. That needs a new state of a mirror, and the model's last weakened rule, before any product code.
 2. **The word by rack.** An operator makes one call of about 3 KB for each heir, and reads an answer with a certificate. The signed word could name each rack's wills instead, if their heirs held that version of the record and the floors came from the agents.
 3. **A verdict on the early word.** A zone is in doubt 57 ms before it is down. A verdict written then would take the ledger and the words off the path altogether, since an heir waits for its alarm. We left it out because one operator's doubt, with no majority behind it, would then cost every exposed cluster its will for a second or two.
-4. **The second survivor** rejoins only once the operator has recorded the heir. To do without that wait, the will must reserve its new ID and its addition.
-5. **`Expect` and `reconcile/ahead.go` stay.** We had meant to delete them. But the operators still take each step for a lone voter, in the middle of a repair, after a rebuild of the ledger and until an upgrade is finished. The look that reads no ledger also serves the releases of the first item.
+4. **`Expect` and `reconcile/ahead.go` stay.** We had meant to delete them. But the operators still take each step for a lone voter, in the middle of a repair, after a rebuild of the ledger and until an upgrade is finished. The look that reads no ledger also serves the releases of the first item.

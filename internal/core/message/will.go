@@ -54,6 +54,6 @@ type HeirReply struct {
 	// Certificate and Member, which is the heir's state as it opened, are set once it has.
 	Certificate *fleet.Certificate `json:"certificate,omitempty"`
 	Member      *MemberState       `json:"member,omitempty"`
-	// Ends has when each of the heir's stages ended, counted from when the word first reached it. No decision rests on it.
+	// Ends has when each of the heir's stages ended, counted from when the word first reached it. It only dates the opening.
 	Ends map[fleet.Stage]time.Duration `json:"ends,omitzero"`
 }

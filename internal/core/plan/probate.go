@@ -127,12 +127,23 @@ func (p *planner) recordHeir(reply message.HeirReply) {
 	// The rest is what any hot opening does, so it is planned from the record as the heir had it.
 	opening := &planner{Observation: p.Observation, before: p.before, next: next.Clone(), out: p.out}
 	opening.Cluster = next
-	opening.next.Open(p.Now)
+	opening.next.Open(openedAt(reply, p.Now))
 	opening.do(w.Heir.Volume, admission.Down, Step{Renew: true}) // it gives the heir's volume its copy of the record
 	opening.rejoinFrozen(*reply.Member)
 	p.next, p.out = opening.next, opening.out
 	p.out.Certificate = reply.Certificate
 	p.conclude("Generation %d has opened under the will, from %s: %s.", next.Generation, w.Heir.Volume, reply.Certificate.Why)
+}
+
+// openedAt is when the heir began to serve, which may be long before any operator is there to record it. That is by the
+// heir's clock, so a time from before the outage, or from the future, is not believed.
+func openedAt(reply message.HeirReply, now time.Time) time.Time {
+	serving, timed := reply.Ends[fleet.StageServing]
+	at := reply.Certificate.At.Add(serving - reply.Ends[fleet.StageSealed])
+	if !timed || at.Before(reply.Certificate.DownSince) || at.After(now) {
+		return now
+	}
+	return at
 }
 
 // contest closes both generations. The seals follow in the next pass, since a keeper that restarted

@@ -2,10 +2,12 @@ package plan
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 )
 
 func TestNoWillIsWantedUnlessThePolicyAndTheFleetsVersionAllow(t *testing.T) {
@@ -27,4 +29,18 @@ func TestNoWillIsWantedUnlessThePolicyAndTheFleetsVersionAllow(t *testing.T) {
 		}
 		require.Equal(t, wanted, WillDue(s.Observation), "%+v", policy)
 	}
+}
+
+func TestAnHeirsOpeningIsDatedFromWhenItServed(t *testing.T) {
+	down := time.Unix(1000, 0)
+	recorded := down.Add(time.Minute)
+	decidedAt := func(at time.Time) time.Time {
+		return openedAt(message.HeirReply{
+			Certificate: &fleet.Certificate{DownSince: down, At: at},
+			Ends:        map[fleet.Stage]time.Duration{fleet.StageSealed: time.Second, fleet.StageServing: 3 * time.Second},
+		}, recorded)
+	}
+	require.Equal(t, down.Add(3*time.Second), decidedAt(down.Add(time.Second)))
+	require.Equal(t, recorded, decidedAt(down.Add(-time.Hour)), "its clock is behind")
+	require.Equal(t, recorded, decidedAt(down.Add(time.Hour)), "its clock is ahead")
 }

@@ -38,7 +38,7 @@ The price is that a real failure soon after a slow spell is noticed later, at wo
 
 A stopped process and one that is paused for 0.3 s look the same for 0.3 s, to the kernel too. The promise for short pauses is that no request fails: a leader may pause for 0.3 s, two of five members for 0.4 s, and a follower for 0.6 s. The election is free, and comes after about 0.2 s. But the clients on that process can leave it only by a cut, which fails what they have sent.
 
-So a replaced leader keeps its clients for 0.38 s, and for the usual second if another member is silent too. A follower keeps them for that second, since only the gateway misses it. A gateway that ends TLS could move them at once, with no failure.
+So a replaced leader keeps its clients for 0.38 s, and for the usual second if another member is silent too. A follower keeps them for that second, since only the gateway misses it. So does a member with a crowd: a leader that thousands of handshakes have starved can be as silent, and a cut would send them all to the next. A gateway that ends TLS could move them at once, with no failure.
 
 We also considered having a peer write the hung member's GOAWAY, with its TLS keys. The member would use the same record number when it woke, and the gateway would see two records under one nonce.
 

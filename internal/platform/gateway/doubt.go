@@ -18,6 +18,7 @@ import (
 //
 // A process that has stopped on a living machine gets longer. Moving its clients fails the writes that they have sent, and it
 // may only be paused. It loses them after hungAfter if the others have replaced it as their leader, and otherwise after silentAfter.
+// One that has lately been slow to answer, as under load, gets twice as long as that took.
 
 const (
 	// A client sends no more than smallestCall in TLS to acknowledge a ping and some data, which needs no answer.
@@ -70,11 +71,15 @@ func (p *pool) doubt(address fleet.Address, b *backend, since *time.Time, budget
 		return
 	}
 	p.mu.Lock()
-	led, began := b.leads, p.now
+	// A crowd is spread over the members, so its cluster still answers. And its handshakes would cost more than the wait.
+	mayCut, patience, began := b.leads && p.clients <= crowd, b.waits.Patience(hungAfter, time.Now()), p.now
 	p.mu.Unlock()
 	go func() {
 		if p.askToDoubt(address, "") {
 			b.unanswered.since.CompareAndSwap(since, nil)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			b.waits = b.waits.With(time.Since(*since), time.Now())
 		}
 	}()
 	if !silentFor(answerFirst) {
@@ -82,7 +87,7 @@ func (p *pool) doubt(address fleet.Address, b *backend, since *time.Time, budget
 	}
 	unreached := p.askOthersToDoubt(address)
 	// If another member is silent too, a common stall is likelier than two hangs. And this gateway must have run meanwhile.
-	if !led || !silentFor(hungAfter-time.Since(*since)) || unreached.Load() > 0 {
+	if !mayCut || !silentFor(patience-time.Since(*since)) || unreached.Load() > 0 {
 		return
 	}
 	p.mu.Lock()

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
 )
@@ -46,6 +47,10 @@ func (d *doubters) member(name string) *backend {
 // waitAtA has a's client send so many bytes. Another member leads from the third tick on if a is stopped.
 // It returns after how long the client was cut off, or zero if it still had its connection after 0.7 s.
 func waitAtA(t *testing.T, leader string, bytes int, stopped ...string) (asked []string, cut time.Duration) {
+	return waitAtAWith(t, func(*doubters) {}, leader, bytes, stopped...)
+}
+
+func waitAtAWith(t *testing.T, prepare func(*doubters), leader string, bytes int, stopped ...string) (asked []string, cut time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &doubters{stopped: stopped}
 		d.pool = newPool(t.Context(), "shop", &http.Client{Transport: d}, false)
@@ -57,6 +62,7 @@ func waitAtA(t *testing.T, leader string, bytes int, stopped ...string) (asked [
 		a, began, budget := d.member("a"), time.Now(), newDoubtBudget()
 		connections := a.connections
 		d.note(a, "gateway:7")
+		prepare(d)
 		a.unanswered.sent(bytes)
 		for n := 1; n <= 14 && cut == 0; n++ {
 			select {
@@ -97,4 +103,12 @@ func TestAMemberThatKeepsAClientWaitingIsAskedAndThenDoubted(t *testing.T) {
 	asked, cut = waitAtA(t, "b", 100, "a")
 	assert.Len(t, asked, 3)
 	assert.Zero(t, cut, "a follower has the usual time")
+}
+
+func TestALeaderWithACrowdOrThatHasBeenSlowKeepsItsClientsLonger(t *testing.T) {
+	_, cut := waitAtAWith(t, func(d *doubters) { d.count(crowd + 1) }, "a", 100, "a")
+	assert.Zero(t, cut)
+
+	_, cut = waitAtAWith(t, func(d *doubters) { d.member("a").waits = detect.Habit{}.With(detect.Slow, time.Now()) }, "a", 100, "a")
+	assert.InDelta(t, 2*detect.Slow, cut, float64(tick))
 }

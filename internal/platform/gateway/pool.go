@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
@@ -79,6 +80,8 @@ type backend struct {
 	// doubtedSince is the beginning of the last wait that was followed up.
 	unanswered   unanswered
 	doubtedSince *time.Time
+	// waits has those that ended in a sign of life.
+	waits detect.Habit
 }
 
 func (b *backend) clients() api.RedialRequest {

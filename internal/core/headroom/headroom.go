@@ -23,10 +23,10 @@ const (
 	// rest lets the last new member's cost show in the reports before the next one starts.
 	rest = 2 * time.Second
 	// While calls are late it waits for up to lateRest. A fleet that still answers them all has the capacity, and its repair must end.
-	lateRest = 8 * time.Second
+	lateRest = 5 * time.Second
 	// It waits for up to patience more for each cluster whose calls fail. One such cluster may only be flooding itself, and
 	// several mean that the machines are full. The wait ends even then, because a cluster that is short of voters is at risk.
-	patience, mostPatience = 20 * time.Second, 2 * time.Minute
+	patience, mostPatience = 10 * time.Second, time.Minute
 	// LongestInLine ends the wait behind a member that never finishes.
 	LongestInLine = 15 * time.Minute
 )

@@ -40,14 +40,14 @@ func TestTheWaitGrowsWithTheClustersWhoseCallsFailAndEnds(t *testing.T) {
 	line.Note("a", "busy", Busy)
 	require.Equal(t, 2*time.Second, wait())
 	line.Note("b", "late", Late)
-	require.Equal(t, 8*time.Second, wait())
+	require.Equal(t, 5*time.Second, wait())
 	line.Note("a", "flooder", Failing)
 	line.Note("b", "flooder", Failing)
-	require.Equal(t, 28*time.Second, wait())
+	require.Equal(t, 15*time.Second, wait())
 	for _, name := range "0123456789" {
 		line.Note("b", fleet.ClusterName(name), Failing)
 	}
-	require.Equal(t, 2*time.Minute, wait())
+	require.Equal(t, time.Minute, wait())
 }
 
 func TestAMembersLevelFollowsItsCallsAndLapses(t *testing.T) {

@@ -22,8 +22,8 @@ const (
 	period, kept = time.Second, 3 * time.Second
 	// A member is Busy if it has manyCalls at a time on average.
 	manyCalls = 4
-	// It is Late if one call in lateShare is, and Failing if one in missedShare is missed. Either takes at least fewCalls.
-	lateShare, missedShare, fewCalls = 10, 50, 3
+	// It is Late if one call in share is, and Failing if one in share is missed. Either takes at least fewCalls.
+	share, fewCalls = 10, 3
 	// A call is late once it has used a third of its time-out, or has taken longCall.
 	longCall = 500 * time.Millisecond
 )
@@ -61,10 +61,10 @@ func (g *Gauge) endPeriod(now time.Duration) {
 		return
 	}
 	lapses := g.since + period + kept
-	if g.missed >= max(fewCalls, g.calls/missedShare) {
+	if g.missed >= max(fewCalls, g.calls/share) {
 		g.until[Failing] = lapses
 	}
-	if g.late >= max(fewCalls, g.calls/lateShare) {
+	if g.late >= max(fewCalls, g.calls/share) {
 		g.until[Late] = lapses
 	}
 	if g.spent >= manyCalls*period {

@@ -35,7 +35,7 @@ func TestASecondVoterNeverWaitsForHeadroom(t *testing.T) {
 
 func TestAThirdVoterWaitsForItsTurnAndForItsNeighboursCalls(t *testing.T) {
 	started := []string{"run c.3 on m3"}
-	for level, wait := range map[headroom.Level]time.Duration{headroom.Busy: 2 * time.Second, headroom.Failing: 28 * time.Second} {
+	for level, wait := range map[headroom.Level]time.Duration{headroom.Busy: 2 * time.Second, headroom.Failing: 15 * time.Second} {
 		s := regrowing(2, level)
 		require.Empty(t, s.after(10*time.Minute))
 		require.Contains(t, s.last.Conclusion, "waits for headroom")

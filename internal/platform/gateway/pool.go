@@ -197,7 +197,7 @@ func (p *pool) judge() {
 			continue
 		}
 		p.damping = p.damping.see(b.word, p.now)
-		if p.damping.holds(b.word, p.now) {
+		if p.damping.holds(b.word, p.now) || b.keepsCrowd(p.now) {
 			continue
 		}
 		for _, other := range p.backends {

@@ -114,3 +114,12 @@ func (p *pool) choose(best []fleet.Address) fleet.Address {
 	}
 	return one
 }
+
+// Each client that is moved costs another member a handshake, and a crowd's handshakes make that one slow in its turn. So a member
+// that is only slow keeps a crowd until it has been so for perClient times their number, or for crowdPatience.
+const perClient, crowdPatience = 10 * time.Millisecond, 5 * time.Second
+
+// keepsCrowd needs the pool's lock. New clients avoid a slow member meanwhile.
+func (b *backend) keepsCrowd(now time.Duration) bool {
+	return len(b.from) > crowd && b.strained(now) && now-b.wasReady < min(time.Duration(len(b.from))*perClient, crowdPatience)
+}

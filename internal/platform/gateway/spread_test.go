@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,4 +76,24 @@ func TestACrowdEndsEvenlySpreadThoughTheLeaderGotItsFirstClients(t *testing.T) {
 		}
 		require.InDelta(t, 200, len(z.members[0].from), 15)
 	})
+}
+
+func TestASlowMemberKeepsACrowdForAsLongAsMovingItWouldTake(t *testing.T) {
+	for clients, kept := range map[int]time.Duration{crowd: tick, 200: 2 * time.Second, 5000: crowdPatience} {
+		synctest.Test(t, func(t *testing.T) {
+			z := newZoned(t, "a", "a", "b")
+			z.pass(steadyAfter)
+			_, slow, _, _ := z.pick()
+			for i := range clients {
+				z.note(slow, fmt.Sprint("gateway:", i))
+			}
+			began := z.now
+			for slow.connections != nil && z.now < time.Minute {
+				z.hearNews(slow, api.News{Readiness: api.IsSlow})
+				z.hearNews(z.members[1], api.News{Readiness: api.IsReady})
+				z.advance()
+			}
+			require.InDelta(t, kept, z.now-began, float64(tick), clients)
+		})
+	}
 }

@@ -59,6 +59,8 @@ type Survey struct {
 	Attaching bool
 	// Mistuned is set if a voter runs with another tuning than the spec's, or should be defragmented.
 	Mistuned bool
+	// Misadmits is set if a voter serves with other limits, or another clientCA, than the spec's.
+	Misadmits bool
 	// Outdated counts those that run an earlier program.
 	Outdated int
 	// Age is that of the oldest report from a machine that is not silent.
@@ -235,6 +237,7 @@ func (s *Survey) countMember(c *fleet.Cluster, m *fleet.Member, hint *message.Vo
 		s.Hung++
 	}
 	s.Barred = s.Barred || hint.Barred
-	s.Ailing = s.Ailing || hint.Limits != c.Spec.Limits || hint.ClientCA != c.Spec.ClientCA.Sum()
+	s.Misadmits = s.Misadmits || hint.Limits != c.Spec.Limits || hint.ClientCA != c.Spec.ClientCA.Sum()
+	s.Ailing = s.Ailing || s.Misadmits
 	s.Mistuned = s.Mistuned || hint.Tuning != c.Spec.Tuning || hint.Bloated
 }

@@ -10,12 +10,13 @@ import (
 	"requorum/internal/core/message"
 )
 
-// A paused cluster is neither recovered nor repaired. This file has the five things that go on all the same:
+// A paused cluster is neither recovered nor repaired. This file has the six things that go on all the same:
 //
 //   - A will that took effect before the pause runs its course, since its heir may be serving. None is contested.
 //   - An override lapses if the cluster serves again. It would otherwise wait for the next outage.
 //   - A cluster that is held behind the store is sealed, since its voters would renew each other's leases.
 //   - A mirror that holds its member up is released. It is the fleet's own doing, and must not shut a cluster whose voters run.
+//   - Members are told the spec's limits and clientCA. A person has asked for those, and may be shutting somebody out.
 //   - The record says whether the cluster is down or blocked, so that people see which will not come back when the pause ends.
 
 // pausedGrace is how long a paused cluster must be down before its volumes are read, and its record says so.
@@ -37,7 +38,7 @@ func DueInPause(c *fleet.Cluster, reports detect.Survey, sight detect.Sight) boo
 	case c.Hold != nil:
 		return c.BehindStore() && slices.ContainsFunc(c.Members, runs)
 	}
-	return mayBeDown(c, reports) || reports.Stalled
+	return mayBeDown(c, reports) || reports.Stalled || reports.Misadmits
 }
 
 // lapsesInPause goes by the reports, which is enough to veto a step (rule 1). A cluster whose copies differ has a
@@ -73,6 +74,7 @@ func nextInPause(o Observation, memory Memory) Decision {
 		})
 	case c.Hold == nil:
 		p.unstall()
+		p.tellWhomToAdmit(admission.Background)
 		p.noteDownInPause(o)
 	}
 	return p.decision()

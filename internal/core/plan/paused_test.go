@@ -39,3 +39,16 @@ func TestInAPauseOnlyAnOverrideThatGivesWayLapses(t *testing.T) {
 		require.Equal(t, !restore, d.Record != nil && d.Record.Override == nil)
 	}
 }
+
+func TestAPausedClusterStillGetsNewLimits(t *testing.T) {
+	s := healthy(3)
+	s.Paused, s.Reports = true, detect.Survey{Voters: 3, Serving: 3}
+	require.Empty(t, s.next())
+	s.Cluster.Spec.Limits.Watches = 1
+	sight := func(_ fleet.MachineID, v fleet.VolumeID) detect.Sighting {
+		return detect.Sighting{Known: true, VolumeHint: message.VolumeHint{Member: s.Cluster.Member(v).ID, Running: true, Serving: true}}
+	}
+	require.True(t, DueInPause(&s.Cluster, detect.SurveyOf(s.Cluster, sight), sight))
+	require.Len(t, s.next(), 3)
+	require.Equal(t, s.Cluster.Spec.Limits, s.last.Steps[0].Admit.Limits)
+}

@@ -29,6 +29,8 @@ type Signs struct {
 	Warning Warning
 	// CPU is how much of one core it uses. That may be over 100.
 	CPU Percent
+	// Gathering is set while a crowd of its clients connects. Their handshakes are load, however small its share of a busy core.
+	Gathering bool
 }
 
 // AtWorst is what a member tells a voter that asks. It errs toward slow, as the asker's own figure errs toward quick. It is never zero.
@@ -77,7 +79,7 @@ func (s *Stance) lagOf(signs Signs, now fleet.Uptime) time.Duration {
 	lag := saves + delay
 	forCore := max(signs.Wakes.Worst(now), delay)
 	starved := signs.Warning.Delay > 0 && !signs.Warning.Crowded
-	ownDoing := signs.CPU >= busyMember && !starved && !Slower(lag, forCore)
+	ownDoing := (signs.CPU >= busyMember || signs.Gathering) && !starved && !Slower(lag, forCore)
 	if lag < LeastWait || ownDoing {
 		return 0
 	}

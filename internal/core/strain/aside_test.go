@@ -87,12 +87,13 @@ func TestAMemberThatWasNeverQuickGoesByItsMachine(t *testing.T) {
 
 func TestAMemberThatIsSlowFromItsOwnLoadStays(t *testing.T) {
 	for c, moves := range map[Signs]bool{
-		{CPU: 90, Warning: Warning{Delay: 30 * ms, Crowded: true}}: false,
-		{CPU: 5, Warning: Warning{Delay: 30 * ms, Crowded: true}}:  true,
-		{CPU: 90, Warning: Warning{Delay: 30 * ms}}:                true,
+		{CPU: 90, Warning: Warning{Delay: 30 * ms, Crowded: true}}:                 false,
+		{CPU: 5, Warning: Warning{Delay: 30 * ms, Crowded: true}}:                  true,
+		{CPU: 90, Warning: Warning{Delay: 30 * ms}}:                                true,
+		{CPU: 5, Gathering: true, Warning: Warning{Delay: 30 * ms, Crowded: true}}: false,
 	} {
 		l := newLeader()
-		l.signs.CPU, l.signs.Warning = c.CPU, c.Warning
+		l.signs.CPU, l.signs.Gathering, l.signs.Warning = c.CPU, c.Gathering, c.Warning
 		require.Equal(t, moves, l.save(ms, time.Second) > 0, "%+v", c)
 	}
 	l := newLeader()

@@ -21,6 +21,8 @@ const (
 	turnsPerCore = 4
 	// A client's hello waits for up to helloPatience. gRPC gives an attempt 20 s, and backs off after one that fails.
 	helloPatience = 15 * time.Second
+	// A crowd is gathering while fewJoins clients have dialled within the last joinsWithin.
+	fewJoins, joinsWithin = 16, 2 * time.Second
 )
 
 var errNoTurn = errors.New("the member is too busy for another client")
@@ -35,6 +37,9 @@ type handshakes struct {
 	taken int
 	// begun and fresh wait for a turn. Those that have had one go first, since their work would otherwise be wasted.
 	begun, fresh []chan struct{}
+	// joins has when the last few clients dialled, and joined counts them all.
+	joins  [fewJoins]time.Duration
+	joined int
 }
 
 func newHandshakes() (*handshakes, error) {
@@ -103,6 +108,20 @@ func (h *handshakes) waiting() int {
 	return len(h.begun) + len(h.fresh)
 }
 
+func (h *handshakes) noteJoin() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.joins[h.joined%fewJoins], h.joined = now(), h.joined+1
+}
+
+// Gathering reports whether a crowd of clients is connecting.
+func (p *Port) Gathering() bool {
+	h := p.handshakes
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.joined >= fewJoins && now()-h.joins[h.joined%fewJoins] < joinsWithin
+}
+
 // handshake is the state of one connection's.
 type handshake struct {
 	deadline       time.Time
@@ -116,6 +135,7 @@ func (c *Conn) Handshake(timeout time.Duration, run func() error) error {
 		l.connections.refused.Add(1)
 		return errTooManyConnections
 	}
+	c.port.handshakes.noteJoin()
 	c.handshake = &handshake{deadline: time.Now().Add(timeout)}
 	defer func() {
 		c.giveTurn()

@@ -87,3 +87,15 @@ func TestGRPCsTimeOutIsReadOrIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdIsGatheringOnlyWhileManyHaveJustDialled(t *testing.T) {
+	p, err := New(1<<20, NewLimiter(fleet.Limits{}))
+	require.NoError(t, err)
+	for range fewJoins {
+		require.False(t, p.Gathering())
+		p.handshakes.noteJoin()
+	}
+	require.True(t, p.Gathering())
+	p.handshakes.joins[0] -= joinsWithin
+	require.False(t, p.Gathering())
+}

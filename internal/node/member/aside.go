@@ -55,6 +55,7 @@ func (m *member) takeWarning(_ context.Context, w strain.Warning) (none rpc.None
 
 func (m *member) signs(now api.Uptime) strain.Signs {
 	signs := strain.Signs{Saves: m.log.Load().saves.soFar(now), Wakes: m.node.port.ticks.wakes.soFar(now), CPU: strain.Percent(m.aside.cpu.Load())}
+	signs.Gathering = m.intake.Gathering()
 	m.aside.mu.Lock()
 	defer m.aside.mu.Unlock()
 	if now.Sub(m.aside.warned) < strain.WarningLife {

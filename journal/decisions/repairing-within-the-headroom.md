@@ -13,6 +13,8 @@
 
 A member counts its calls in its intake, against their own time-outs, and reports one of four levels. The first version had no level between busy and failing, and waited 15 s for each cluster in which a tenth of the calls took a third of their time-out. With 24 voters the test fleet answered 95 to 100% of its writes, at a median of 0.2 s, and no third voter started in 80 s. A repair must end on a fleet that has the capacity, so late calls now cost a member 5 s, and only failing ones cost more. The second version took a cluster for failing if one call in fifty did, and waited 20 s for each. Retries hid nearly all of those failures from the clients, and yet only 2 to 5 of 12 third voters had started after 100 s. It now takes one call in ten, and waits half as long.
 
+An independent test then found repairs held for minutes in a fleet with 100 calls a second in all. Other programs had filled the host, and the calls failed because of the test's faults. Holding a repair back frees nothing there, so a member now counts only from 100 calls a second of its own.
+
 No wait is without end. A cluster on two voters is one disk from another recovery, and a tenant that overloads its machine for good must not keep a neighbour there. So on a fleet that lacks the capacity, a member still starts about every minute, and clients do suffer in the end. `whatif` is there to say so beforehand.
 
 ## Taking turns

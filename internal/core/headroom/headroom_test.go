@@ -58,9 +58,9 @@ func TestAMembersLevelFollowsItsCallsAndLapses(t *testing.T) {
 		"a few calls":                    {100 * ms, 100 * ms, time.Second, Easy},
 		"many quick ones":                {ms, 2 * ms, time.Second, Easy},
 		"many at a time":                 {2 * ms, 50 * ms, time.Second, Busy},
-		"a third of their time-out":      {100 * ms, 100 * ms, 250 * ms, Late},
-		"long, though they can wait":     {100 * ms, 600 * ms, 0, Late},
-		"too few to say that it is load": {time.Second, 900 * ms, time.Second, Easy},
+		"a third of their time-out":      {5 * ms, 100 * ms, 250 * ms, Late},
+		"long, though they can wait":     {5 * ms, 600 * ms, 0, Late},
+		"too few to say that it is load": {20 * ms, 900 * ms, time.Second, Easy},
 	} {
 		var g Gauge
 		now := time.Hour
@@ -72,7 +72,7 @@ func TestAMembersLevelFollowsItsCallsAndLapses(t *testing.T) {
 		require.Equal(t, Easy, g.Level(now+4*time.Second), name)
 	}
 	var g Gauge
-	for range 3 {
+	for range leastCalls {
 		g.Missed(0, time.Hour)
 	}
 	require.Equal(t, Failing, g.Level(time.Hour+time.Second))

@@ -7,7 +7,7 @@ type Level uint32
 
 // The levels, from the best to the worst.
 const (
-	// Easy means that the member has few calls at a time.
+	// Easy means that the member has few calls.
 	Easy Level = iota
 	// Busy means that it has many, and answers them in good time.
 	Busy
@@ -20,10 +20,13 @@ const (
 const (
 	// Calls are counted for a period, and the level that they show then stands for at least kept.
 	period, kept = time.Second, 3 * time.Second
+	// A member with under leastCalls in a period is Easy however they fare. Something else is using its machine, and to
+	// hold a repair back would only leave clusters short of voters.
+	leastCalls = 100
 	// A member is Busy if it has manyCalls at a time on average.
 	manyCalls = 4
-	// It is Late if one call in share is, and Failing if one in share is missed. Either takes at least fewCalls.
-	share, fewCalls = 10, 3
+	// It is Late if one call in share is, and Failing if one in share is missed.
+	share = 10
 	// A call is late once it has used a third of its time-out, or has taken longCall.
 	longCall = 500 * time.Millisecond
 )
@@ -60,15 +63,11 @@ func (g *Gauge) endPeriod(now time.Duration) {
 	if now-g.since < period {
 		return
 	}
-	lapses := g.since + period + kept
-	if g.missed >= max(fewCalls, g.calls/share) {
-		g.until[Failing] = lapses
-	}
-	if g.late >= max(fewCalls, g.calls/share) {
-		g.until[Late] = lapses
-	}
-	if g.spent >= manyCalls*period {
-		g.until[Busy] = lapses
+	shown := [...]bool{Busy: g.spent >= manyCalls*period, Late: g.late*share >= g.calls, Failing: g.missed*share >= g.calls}
+	for level, shows := range shown {
+		if shows && g.calls >= leastCalls {
+			g.until[level] = g.since + period + kept
+		}
 	}
 	g.since, g.spent, g.calls, g.late, g.missed = now, 0, 0, 0, 0
 }

@@ -52,3 +52,9 @@ A join is spread thinly: in a profile of 3,000 of them, 29% was the handshake, 1
 ## Late renewals
 
 etcd's transport between members is HTTP/1, so each renewal that a follower passed on had a connection of its own. With 3,000 clients a leader had 2,881. The peers' port has always offered HTTP/2 as well, so those calls now share a connection, with a leader of release 0.1 too. A new call that carries a batch would save a little more CPU, and would need the fleet's version.
+
+## Why a burst takes over two seconds to end
+
+A trace of the queues through a burst, on a busy host, showed the cause. Each call that is abandoned while under way takes one from the width. The first time-outs come all together, so a width of 160 to 240 falls to 8 within half a second. Eight calls make small batches, and a member that shares its core then answers a tenth of what it could, for a second or more, while the retries pile up. Up to a quarter as many calls as are answered also time out, where they should have been refused.
+
+Three changes were tried: a quarter as much shrinking for each abandoned call, a least width of 32 or 64, and a shorter wait in the queue. One run had a sixteenth of the time-outs at twice the capacity, but its bursts took longer to end. The host was too busy to tell any of them from noise, so none was kept.

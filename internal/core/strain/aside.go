@@ -17,8 +17,11 @@ const (
 	firstPatience, longestPatience = 250 * time.Millisecond, 8 * time.Second
 	// It stays aside for firstRest after it was last slow, and for twice as long after each relapse within calmAfter.
 	firstRest, longestRest, calmAfter = 5 * time.Second, 80 * time.Second, 5 * time.Minute
-	// A member that uses busyMember of a core could be the cause of its own wait for one.
-	busyMember Percent = 25
+	// A member that uses busyMember of a core could be the cause of its own wait for one. If all of the
+	// machine's cores are busy, so could one that uses sharingMember.
+	busyMember, sharingMember Percent = 25, 10
+	// Crowd is the number of connections past which their move is itself a load, since each makes a new handshake.
+	Crowd = 32
 )
 
 // Signs are what a member knows of its own speed.
@@ -29,8 +32,8 @@ type Signs struct {
 	Warning Warning
 	// CPU is how much of one core it uses. That may be over 100.
 	CPU Percent
-	// Gathering is set while a crowd of its clients connects. Their handshakes are load, however small its share of a busy core.
-	Gathering bool
+	// HasCrowd is set if it has more than a Crowd of connections, or a crowd is still connecting.
+	HasCrowd bool
 }
 
 // AtWorst is what a member tells a voter that asks. It errs toward slow, as the asker's own figure errs toward quick. It is never zero.
@@ -77,13 +80,24 @@ func (s *Stance) lagOf(signs Signs, now fleet.Uptime) time.Duration {
 		delay = max(delay, lasting)
 	}
 	lag := saves + delay
-	forCore := max(signs.Wakes.Worst(now), delay)
-	starved := signs.Warning.Delay > 0 && !signs.Warning.Crowded
-	ownDoing := (signs.CPU >= busyMember || signs.Gathering) && !starved && !Slower(lag, forCore)
-	if lag < LeastWait || ownDoing {
+	if lag < LeastWait || signs.loadWouldFollow(lag, max(signs.Wakes.Worst(now), delay)) {
 		return 0
 	}
 	return lag
+}
+
+// loadWouldFollow reports whether the member's own tenant could be the cause of its lag, of which so much is a wait for a core.
+// A crowd is moved only on the agent's word that the cause is elsewhere.
+func (s Signs) loadWouldFollow(lag, forCore time.Duration) bool {
+	switch {
+	case s.Warning.Busy:
+		return s.HasCrowd || s.CPU >= sharingMember
+	case s.Warning.Delay > 0: // the machine has idle cores, and is kept from them
+		return false
+	case s.HasCrowd && s.Warning.Sync == 0:
+		return true
+	}
+	return s.CPU >= busyMember && !Slower(lag, forCore)
 }
 
 // Lag is how long the member holds up each write, if that is far longer than usual. It is zero otherwise, and

@@ -87,18 +87,32 @@ func TestAMemberThatWasNeverQuickGoesByItsMachine(t *testing.T) {
 
 func TestAMemberThatIsSlowFromItsOwnLoadStays(t *testing.T) {
 	for c, moves := range map[Signs]bool{
-		{CPU: 90, Warning: Warning{Delay: 30 * ms, Crowded: true}}:                 false,
-		{CPU: 5, Warning: Warning{Delay: 30 * ms, Crowded: true}}:                  true,
-		{CPU: 90, Warning: Warning{Delay: 30 * ms}}:                                true,
-		{CPU: 5, Gathering: true, Warning: Warning{Delay: 30 * ms, Crowded: true}}: false,
+		{CPU: 15, Warning: Warning{Delay: 30 * ms, Busy: true}}: false,
+		{CPU: 5, Warning: Warning{Delay: 30 * ms, Busy: true}}:  true,
+		{CPU: 90, Warning: Warning{Delay: 30 * ms}}:             true,
 	} {
 		l := newLeader()
-		l.signs.CPU, l.signs.Gathering, l.signs.Warning = c.CPU, c.Gathering, c.Warning
+		l.signs.CPU, l.signs.Warning = c.CPU, c.Warning
 		require.Equal(t, moves, l.save(ms, time.Second) > 0, "%+v", c)
 	}
 	l := newLeader()
 	l.signs.CPU = 90
 	require.Positive(t, l.save(30*ms, time.Second), "its disk is slow, and it waits for no core")
+}
+
+func TestACrowdMovesOnlyOffAMachineThatIsSlowAndNotBusy(t *testing.T) {
+	for warning, moves := range map[Warning]bool{
+		{}: false, {Sync: 50 * ms, Busy: true}: false, {Delay: 30 * ms, Busy: true}: false, {Sync: 50 * ms}: true, {Delay: 30 * ms}: true,
+	} {
+		l := newLeader()
+		l.signs.HasCrowd, l.signs.Warning = true, warning
+		require.Equal(t, moves, l.save(50*ms, time.Second) > 0, "%+v", warning)
+	}
+	past := Past{}.After(Reading{Sync: ms, Delay: ms}, Load{}, time.Second)
+	_, due := past.Warning(Reading{Sync: ms, CPU: 100}, ms, Load{})
+	require.False(t, due)
+	warning, _ := past.Warning(Reading{Sync: ms, CPU: 100}, 30*ms, Load{CPU: 30})
+	require.Equal(t, Warning{Delay: 30 * ms, Busy: true}, warning)
 }
 
 func TestAMemberThatIsStarvedAloneNeedsNoWarning(t *testing.T) {

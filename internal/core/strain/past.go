@@ -99,20 +99,24 @@ func (p Past) Trouble(r Reading, load Load) Trouble {
 type Warning struct {
 	Sync  time.Duration `json:"sync,omitzero"`
 	Delay time.Duration `json:"delay,omitzero"`
-	// Crowded is set if the members' own work could be why they wait for a core.
-	Crowded bool `json:"crowded,omitzero"`
+	// Busy is set if the machine's cores are, so that the members' own work could be why they wait.
+	Busy bool `json:"busy,omitzero"`
 }
 
 // WarnEvery is how often a warning is repeated, and WarningLife is how long it counts.
 const WarnEvery, WarningLife = 500 * time.Millisecond, 1500 * time.Millisecond
 
-// Warning is given the time that syncs take, and the delay that has lasted. It reports false if there is nothing to warn of.
-func (p Past) Warning(sync, delay time.Duration, load Load) (w Warning, due bool) {
-	if p.sync.ExceededBy(sync) {
-		w.Sync = sync
+// busyCores is the share from which a machine has next to no idle time.
+const busyCores Percent = 80
+
+// Warning is given a reading, and the delay that has lasted. It reports false if there is nothing to warn of.
+func (p Past) Warning(r Reading, delay time.Duration, load Load) (w Warning, due bool) {
+	w.Busy = r.CPU >= busyCores || load.CPU >= ownCPU
+	if p.sync.ExceededBy(r.Sync) {
+		w.Sync = r.Sync
 	}
 	if p.delay.ExceededBy(delay) {
-		w.Delay, w.Crowded = delay, load.CPU >= ownCPU
+		w.Delay = delay
 	}
-	return w, w != Warning{}
+	return w, w.Sync+w.Delay > 0
 }

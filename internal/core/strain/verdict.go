@@ -65,6 +65,7 @@ func (p *Panel) Judge(readings map[fleet.MachineID]Reading, now time.Time) {
 		case c.slow && calm > c.hold:
 			c.slow, c.total = false, 0
 		case c.total >= lastingAfter && calm < slowAfter:
+			c.hold = longestHold // or else, as the emptiest machine, it would soon get the next members
 			p.leaving++
 		}
 	}

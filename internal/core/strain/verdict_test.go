@@ -72,11 +72,18 @@ func TestAMachineIsSlowAfterTwoSecondsAndIsLeftAfterAMinute(t *testing.T) {
 		require.Equal(t, Verdict{Slow: true, Lasting: true}, b.Of("0"))
 		b.run(5 * time.Second)
 		require.Equal(t, Verdict{Slow: true}, b.Of("0"), "no member leaves a machine that seems to have recovered")
-		require.Empty(t, b.run(wellAfter))
+		require.NotEmpty(t, b.run(longestHold-time.Minute))
+		require.Empty(t, b.run(time.Minute))
 		require.Empty(t, b.Why("0"))
-		b.run(slowAfter, r)
-		require.NotEmpty(t, b.run(wellAfter+time.Second), "it has relapsed")
-		require.Empty(t, b.run(wellAfter))
+	}
+}
+
+func TestAMachineThatRelapsesIsAvoidedForLonger(t *testing.T) {
+	b := newBench()
+	for _, hold := range []time.Duration{wellAfter, 2 * wellAfter, 4 * wellAfter} {
+		b.run(slowAfter, slowDisk)
+		require.NotEmpty(t, b.run(hold-time.Second))
+		require.Empty(t, b.run(2*time.Second))
 	}
 }
 

@@ -16,6 +16,9 @@ import (
 // machine alike. It sets one every timeCloselyEvery while anything is synced or it has just been late, and otherwise on its beat.
 const timeCloselyEvery = strain.Slice / 4
 
+// While it is late, it reads the kernel's counters every countInTrouble, so that its first warning says whether the cores are busy.
+const countInTrouble = 2 * strain.Slice
+
 // strainGauge is how hard the machine is pressed.
 type strainGauge struct {
 	// disk is the device number of the volumes' disk.
@@ -25,7 +28,7 @@ type strainGauge struct {
 	reading strain.Reading
 }
 
-// read returns the latest reading. Its shares are of the last second, and its waits of the last half.
+// read returns the latest reading. Its shares are of the last second at most, and its waits of the last half.
 func (g *strainGauge) read() strain.Reading {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -64,7 +67,7 @@ func (a *agent) watchStrain() {
 		}
 		syncs, membersCPU := a.membersStrain()
 		syncs = max(syncs, a.keeper.TypicalSync())
-		if passed := now.Sub(counted); passed >= measureEvery {
+		if passed := now.Sub(counted); passed >= measureEvery || late == now && passed >= countInTrouble {
 			next := a.kernel.Counters(g.disk.Load())
 			shares, load = next.Since(counters, passed), next.LoadSince(counters, passed, membersCPU)
 			counters, counted = next, now
@@ -73,7 +76,7 @@ func (a *agent) watchStrain() {
 		reading.Sync, reading.Delay = syncs, delays.Typical(now)
 		reading.Trouble = past.Trouble(reading, load)
 		g.set(reading)
-		if w, due := past.Warning(syncs, delays.Lasting(now), load); due && now.Sub(warned) >= strain.WarnEvery {
+		if w, due := past.Warning(reading, delays.Lasting(now), load); due && now.Sub(warned) >= strain.WarnEvery {
 			warned = now
 			a.warnMembers(w)
 		}

@@ -55,7 +55,9 @@ func (m *member) takeWarning(_ context.Context, w strain.Warning) (none rpc.None
 
 func (m *member) signs(now api.Uptime) strain.Signs {
 	signs := strain.Signs{Saves: m.log.Load().saves.soFar(now), Wakes: m.node.port.ticks.wakes.soFar(now), CPU: strain.Percent(m.aside.cpu.Load())}
-	signs.Gathering = m.intake.Gathering()
+	if s := m.clients.Load(); s != nil {
+		signs.HasCrowd = s.listener.hasOver(strain.Crowd) || m.intake.Gathering()
+	}
 	m.aside.mu.Lock()
 	defer m.aside.mu.Unlock()
 	if now.Sub(m.aside.warned) < strain.WarningLife {
@@ -127,7 +129,7 @@ func (m *member) isInTheWay() bool {
 		return false
 	}
 	s := m.clients.Load()
-	return m.node.leads() || s != nil && s.listener.hasAny() && !m.standsAside()
+	return m.node.leads() || s != nil && s.listener.hasOver(0) && !m.standsAside()
 }
 
 func (m *member) takeStance(stance *strain.Stance) {

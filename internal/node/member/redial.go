@@ -61,9 +61,12 @@ func (l *clientListener) Accept() (net.Conn, error) {
 	return c, nil
 }
 
-func (l *clientListener) hasAny() bool {
+// hasOver reports whether it has more than so many connections.
+func (l *clientListener) hasOver(n int) bool {
 	for range l.conns.Range {
-		return true
+		if n--; n < 0 {
+			return true
+		}
 	}
 	return false
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/diskshare"
-	"requorum/internal/durable/budget"
 )
 
 func TestPagesOfAnySizeReachTheirPlaces(t *testing.T) {
@@ -17,7 +16,8 @@ func TestPagesOfAnySizeReachTheirPlaces(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(want) // it never fails
 	f, err := os.Create(filepath.Join(t.TempDir(), "db"))
 	require.NoError(t, err)
-	pages := NewPages(f, budget.Open(diskshare.Tenant))
+	var paid diskshare.Cost
+	pages := NewPages(f, func(c diskshare.Cost) { paid += c })
 	for end, size := len(want), 4096; end > 0; size *= 3 {
 		at := max(end-size, 0)
 		n, err := pages.WriteAt(want[at:end], int64(at))
@@ -26,6 +26,7 @@ func TestPagesOfAnySizeReachTheirPlaces(t *testing.T) {
 		require.Less(t, pages.unsent, trickleBytes)
 		end = at
 	}
+	require.EqualValues(t, 5*trickleBytes, paid)
 	require.NoError(t, f.Close())
 	got, err := os.ReadFile(f.Name())
 	require.NoError(t, err)

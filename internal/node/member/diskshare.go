@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -62,8 +63,23 @@ func (s *diskShare) hearFollower(m *raftpb.Message) {
 	}
 }
 
-// writePages is for one commit of the database.
-func (s *diskShare) writePages(f *os.File) io.WriterAt { return durable.NewPages(f, s.account) }
+// writePages is for one commit of the database. A frozen member's does not wait for its share, since a recovery waits for that commit.
+func (p *raftPort) writePages(f *os.File) io.WriterAt {
+	return durable.NewPages(f, func(c diskshare.Cost) {
+		if p.frozen() {
+			p.share.account.Charge(c)
+		} else {
+			p.share.account.Commit(c)
+		}
+	})
+}
+
+// metric shows why a bulk writer is being slowed.
+func (s *diskShare) metric() prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "requorum_member_disk_share_bytes_per_second", Help: "The tenant's smallest share of any disk that this member knows of, or 0 if none has a limit.",
+	}, func() float64 { return float64(s.turnstile.Share()) })
+}
 
 // counted makes the small synced write that a read needs count in the machine's budget.
 func (s *diskShare) counted(touch func() error) func() error {

@@ -21,7 +21,6 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/keystore"
 	"requorum/internal/node/member/leases"
-	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/walfile"
 	"requorum/internal/wire/pki"
@@ -38,7 +37,7 @@ const (
 	// this only bounds what a restart replays. At etcd's 100 ms, the database makes most of the syncs.
 	BatchInterval = 30 * time.Second
 	// quietCommit is how soon it is committed once they have stopped.
-	quietCommit = 3 * pace.ChoreEvery
+	quietCommit = 3 * time.Second
 	// batchLimit commits a busy database sooner, since writes wait for a commit and reads copy whatever
 	// is not committed. It is about what etcd's 100 ms gather at full speed.
 	batchLimit = 1000

@@ -228,13 +228,13 @@ func (m *member) boot(ctx context.Context) error {
 	if m.intake, err = liveintake.New(int64(config.MaxRequestBytesWithOverhead()), m.node.limiter); err != nil {
 		return err
 	}
-	prometheus.MustRegister(m.intake, m.node.limiter)
+	prometheus.MustRegister(m.node.port.share.metric(), m.intake, m.node.limiter)
 	if err := etcddir.DropLeftovers(m.dataDir()); err != nil {
 		return err
 	}
 	m.node.sums = &sums.Guard{
 		Fail: m.giveUp, Admit: m.admitSnapshot, Cramped: m.cramped, Installing: m.filling.keepPages,
-		PaceSweep: m.paceSweeps(), WritePages: m.node.port.share.writePages,
+		PaceSweep: m.paceSweeps(), WritePages: m.node.port.writePages,
 		NewStore: m.newStore, IndexDir: walfile.Locate(m.dataDir()).Index(), Alone: true,
 	}
 	readAll := skipOldLog(walfile.Locate(m.dataDir()))

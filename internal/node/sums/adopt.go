@@ -14,7 +14,9 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
+	"requorum/internal/durable/budget"
 	"requorum/internal/node/boltfile"
 )
 
@@ -99,6 +101,7 @@ func open(path string, want demand, indexDir string) (file os.FileInfo, finish f
 	if err != nil {
 		return nil, nil, err
 	}
+	f.OnRead = budget.Read(diskshare.Urgent).Pass
 	s, err := beginScan(f, want)
 	if err == nil {
 		file, err = f.Stat()

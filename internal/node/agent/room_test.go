@@ -60,11 +60,13 @@ func TestAVolumeThatIsFullDropsItsOldLog(t *testing.T) {
 	c.write(1)
 	c.outgrowLog(2)
 	c.eventually("it is archived", func() bool { _, err := call(c.machine, api.FlushArchive, c.id); return err == nil })
+	require.NoError(t, os.Rename(c.BackupURL, c.BackupURL+".away")) // or so many bytes would be archived at once
 	c.outgrowLog(len(c.logFiles()) + 2)
 	first := c.logFiles()[0]
 	c.crash()
 	require.FileExists(t, first, "the volume has room")
 
+	require.NoError(t, os.Rename(c.BackupURL+".away", c.BackupURL))
 	c.fillWith(first)
 	c.crash()
 	require.NoFileExists(t, first)

@@ -34,7 +34,7 @@ So a mirror is written ahead with a word of its own. A sector that a save never 
 
 ## Fewer commits
 
-The database is committed every 30 s where it was every 3. The quota and the disk's reserve were already kept by a commit after so many bytes. A commit still follows 3 s after the last write, so that sizes and free pages are reported as soon as before. A tenant that writes less often than that gains nothing, and one that never pauses replays up to 30 s or 1,000 changes after a crash.
+The database is committed every 30 s where it was every 3. The quota and the disk's reserve were already kept by a commit after so many bytes. A commit still follows 3 s after the last write, so that sizes are reported as soon as before. I first missed that bbolt counts a compaction's pages as free only some commits later, which under steady writes now took over a minute. So the three commits after a compaction are 3 s apart. A tenant that writes less often than that gains nothing, and one that never pauses replays up to 30 s or 1,000 changes after a crash.
 
 ## Tests
 

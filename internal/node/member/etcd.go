@@ -36,7 +36,7 @@ const (
 	// BatchInterval is how often the database is committed while writes keep coming. A write is durable in the log, so
 	// this only bounds what a restart replays. At etcd's 100 ms, the database makes most of the syncs.
 	BatchInterval = 30 * time.Second
-	// quietCommit is how soon it is committed once they have stopped.
+	// quietCommit is how soon it is committed once they have stopped, or after a compaction.
 	quietCommit = 3 * time.Second
 	// batchLimit commits a busy database sooner, since writes wait for a commit and reads copy whatever
 	// is not committed. It is about what etcd's 100 ms gather at full speed.

@@ -58,15 +58,21 @@ func TestAVolumeThatIsFullDropsItsOldLog(t *testing.T) {
 	c.ArchiveEvery = time.Hour
 	c.restartAgent("")
 	c.write(1)
-	c.outgrowLog(2)
+	unarchived := func(write func()) { // so many bytes would otherwise be archived at once
+		require.NoError(t, os.Rename(c.BackupURL, c.BackupURL+".away"))
+		write()
+		require.NoError(t, os.Rename(c.BackupURL+".away", c.BackupURL))
+	}
+	unarchived(func() { c.outgrowLog(2) })
 	c.eventually("it is archived", func() bool { _, err := call(c.machine, api.FlushArchive, c.id); return err == nil })
-	require.NoError(t, os.Rename(c.BackupURL, c.BackupURL+".away")) // or so many bytes would be archived at once
-	c.outgrowLog(len(c.logFiles()) + 2)
-	first := c.logFiles()[0]
-	c.crash()
+	var first string
+	unarchived(func() {
+		c.outgrowLog(len(c.logFiles()) + 2)
+		first = c.logFiles()[0]
+		c.crash()
+	})
 	require.FileExists(t, first, "the volume has room")
 
-	require.NoError(t, os.Rename(c.BackupURL+".away", c.BackupURL))
 	c.fillWith(first)
 	c.crash()
 	require.NoFileExists(t, first)

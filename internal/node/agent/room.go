@@ -34,7 +34,7 @@ func (a *agent) makeRoom(s *slot, id fleet.Identity, disk fleet.Disk) {
 		return
 	}
 	var archived, unarchived int
-	needed, err := a.archiveGoesOnFrom(id, disk)
+	needed, err := a.archiveGoesOnFrom(id, dir, disk)
 	if err == nil {
 		archived, err = etcddir.DropOldLog(dir, kept, needed)
 	}
@@ -47,7 +47,7 @@ func (a *agent) makeRoom(s *slot, id fleet.Identity, disk fleet.Disk) {
 }
 
 // archiveGoesOnFrom returns the entry from which the archive may still need a volume's log.
-func (a *agent) archiveGoesOnFrom(id fleet.Identity, disk fleet.Disk) (fleet.Index, error) {
+func (a *agent) archiveGoesOnFrom(id fleet.Identity, dataDir string, disk fleet.Disk) (fleet.Index, error) {
 	if a.ArchiveEvery <= 0 || a.BackupURL == "" {
 		return math.MaxUint64, nil
 	}
@@ -58,8 +58,12 @@ func (a *agent) archiveGoesOnFrom(id fleet.Identity, disk fleet.Disk) (fleet.Ind
 	ctx, cancel := context.WithTimeout(a.life, archivedPatience)
 	defer cancel()
 	cluster := backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}
+	log, err := etcddir.LogFrom(dataDir, 0) // a start has read only its recent part
+	if err != nil {
+		return 0, err
+	}
 	joins := func(end fleet.Position) bool {
-		return disk.Log.Has(end) || end.Index > disk.Commit.Index && end.Compare(disk.Commit) > 0
+		return log.Has(end) || end.Index > disk.Commit.Index && end.Compare(disk.Commit) > 0
 	}
 	newest, segments, err := store.Latest(ctx, cluster)
 	if n := len(segments); err != nil {

@@ -52,4 +52,5 @@ At most four needless verdicts in a machine's hour. The measured silences bring 
 - **A zone that died over 5 s still cost 0.55 s, three times running.** We blamed the ledger's election, and then the member's habit. A log of each decision showed a look that had asked the dying zone's operator for its floors 12 ms before the verdict, and waited out that operator's whole share. That question now ends with the verdict.
 - **"An election fails no write" was not quite true.** A comparison that is proposed again, and then fails, has an unknown outcome unless the old leader's term ended whole (rule 20). A paused leader often logged a waiting proposal as it woke, before it had read of its successor. Letting other goroutines run first still left 3 such terms in a run of 44 pauses. Now a process whose tick is late holds proposals for 10 ms, which left 1 in 132. After a real death those comparisons still fail, as they always did.
 - **A follower that forgot its leader in vain held calls for a second.** It found the same leader again before its own next look, so nothing woke the gate. Pauses of a whole majority showed that, and a dump of each call that took 0.7 s found it.
+- **Two members paused together, and one woke first.** It helped to replace the other, whose clients were then cut off 0.12 s before it would have answered. So the others must answer the gateway at once, and any member's stall lengthens the wait for all of them.
 - **A word that names one keeper replaces idle mirrors.** A keeper's agent that only restarts would have cost every mirror on it. So a word names keepers only if the zone has lost more than one machine.

@@ -18,7 +18,7 @@ import (
 //
 // A process that has stopped on a living machine gets longer. Moving its clients fails the writes that they have sent, and it
 // may only be paused. It loses them after hungAfter if the others have replaced it as their leader, and otherwise after silentAfter.
-// One that has lately been slow to answer, as under load, gets twice as long as that took.
+// If any member of the cluster has lately stalled and come back, as under load, it gets twice as long as that took.
 
 const (
 	// A client sends no more than smallestCall in TLS to acknowledge a ping and some data, which needs no answer.
@@ -48,6 +48,13 @@ func (u *unanswered) heard() {
 	}
 }
 
+// noteLateWord comes before a member's word is taken. It needs mu.
+func (p *pool) noteLateWord(b *backend) {
+	if late := p.now - b.heard - api.ReadinessEvery; late > tick && b.readiness == api.IsReady && !b.missed {
+		p.stalls = p.stalls.With(late+api.ReadinessEvery/2, time.Now()) // it stopped some time between two words
+	}
+}
+
 // raiseDoubts is due at each tick. It follows up each wait that has lasted for half of one.
 func (p *pool) raiseDoubts(budget *rate.Limiter) {
 	p.mu.Lock()
@@ -72,27 +79,27 @@ func (p *pool) doubt(address fleet.Address, b *backend, since *time.Time, budget
 	}
 	p.mu.Lock()
 	// A crowd is spread over the members, so its cluster still answers. And its handshakes would cost more than the wait.
-	mayCut, patience, began := b.leads && p.clients <= crowd, b.waits.Patience(hungAfter, time.Now()), p.now
+	mayCut, patience, began := b.leads && p.clients <= crowd, p.stalls.Patience(hungAfter, time.Now()), p.now
 	p.mu.Unlock()
 	go func() {
 		if p.askToDoubt(address, "") {
 			b.unanswered.since.CompareAndSwap(since, nil)
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			b.waits = b.waits.With(time.Since(*since), time.Now())
+			p.stalls = p.stalls.With(time.Since(*since), time.Now())
 		}
 	}()
 	if !silentFor(answerFirst) {
 		return
 	}
 	unreached := p.askOthersToDoubt(address)
-	// If another member is silent too, a common stall is likelier than two hangs. And this gateway must have run meanwhile.
-	if !mayCut || !silentFor(patience-time.Since(*since)) || unreached.Load() > 0 {
+	// If another member has stopped too, a common stall is likelier than two hangs, even if that one wakes first.
+	if !mayCut || !silentFor(detect.AnswerWait) || unreached.Load() > 0 || !silentFor(patience-time.Since(*since)) {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, other := range p.backends {
+	for _, other := range p.backends { // this gateway must have run meanwhile, too
 		if other != b && other.leads && other.ready(p.now) && p.now-began >= hungAfter/2 && time.Since(p.ticked) < 2*tick {
 			b.takeForSilent(p.now)
 			p.judge()

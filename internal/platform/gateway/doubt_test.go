@@ -23,8 +23,10 @@ import (
 type doubters struct {
 	*pool
 	stopped []string
-	mu      sync.Mutex
-	asked   []string
+	// late answers after a while.
+	late  string
+	mu    sync.Mutex
+	asked []string
 }
 
 func (d *doubters) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -33,6 +35,9 @@ func (d *doubters) RoundTrip(r *http.Request) (*http.Response, error) {
 	d.mu.Lock()
 	d.asked = append(d.asked, r.URL.Host+"?"+req.Peer)
 	d.mu.Unlock()
+	if r.URL.Host == d.late {
+		time.Sleep(2 * detect.AnswerWait)
+	}
 	if slices.Contains(d.stopped, r.URL.Host) {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
@@ -105,10 +110,16 @@ func TestAMemberThatKeepsAClientWaitingIsAskedAndThenDoubted(t *testing.T) {
 	assert.Zero(t, cut, "a follower has the usual time")
 }
 
-func TestALeaderWithACrowdOrThatHasBeenSlowKeepsItsClientsLonger(t *testing.T) {
+func TestALeaderWithACrowdOrInAClusterThatStallsKeepsItsClientsLonger(t *testing.T) {
 	_, cut := waitAtAWith(t, func(d *doubters) { d.count(crowd + 1) }, "a", 100, "a")
 	assert.Zero(t, cut)
 
-	_, cut = waitAtAWith(t, func(d *doubters) { d.member("a").waits = detect.Habit{}.With(detect.Slow, time.Now()) }, "a", 100, "a")
-	assert.InDelta(t, 2*detect.Slow, cut, float64(tick))
+	_, cut = waitAtAWith(t, func(d *doubters) {
+		d.member("c").heard -= api.ReadinessEvery/2 + detect.Slow
+		d.hearNews(d.member("c"), api.News{Readiness: api.IsReady})
+	}, "a", 100, "a")
+	assert.InDelta(t, 2*detect.Slow, cut, float64(tick), "another member has just stalled")
+
+	_, cut = waitAtAWith(t, func(d *doubters) { d.late = "c" }, "a", 100, "a")
+	assert.Zero(t, cut, "another stopped with it, and woke first")
 }

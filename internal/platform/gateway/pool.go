@@ -44,6 +44,8 @@ type pool struct {
 	backends map[fleet.Address]*backend
 	woken    chan struct{} // closed when a member becomes ready
 	damping  damping
+	// stalls has the silences that its members have come back from.
+	stalls detect.Habit
 	// clients counts those that wait too. used is when one last came or left.
 	clients int
 	used    time.Duration
@@ -80,8 +82,6 @@ type backend struct {
 	// doubtedSince is the beginning of the last wait that was followed up.
 	unanswered   unanswered
 	doubtedSince *time.Time
-	// waits has those that ended in a sign of life.
-	waits detect.Habit
 }
 
 func (b *backend) clients() api.RedialRequest {

@@ -18,6 +18,7 @@ func (p *pool) hearNews(b *backend, news api.News) {
 	defer p.mu.Unlock()
 	b.leads = news.Leads
 	b.unanswered.heard()
+	p.noteLateWord(b)
 	p.hear(b, news.Readiness)
 	changed := !slices.Equal(b.down, news.Down)
 	b.down = news.Down

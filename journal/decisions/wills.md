@@ -117,7 +117,7 @@ With that check mended, and before verdicts were stored in the ledger, 16,000 se
 
 - A false verdict that meets an heir whose agent has restarted costs a generation, since the new agent can't vouch that the old one did nothing.
 - After a rebuild of the ledger, a cluster gets no will until its next recovery.
-- A generation that was settled by a contest has no certificate. The record lists it, and `audit` names it as not checked.
+- A generation that was settled by a contest has no certificate. The record lists it, and `audit` names it as not checked. That is less than release 0.1 promised. To mend it, the heir would write its certificate to its volume and its standbys beside the carry, and a contest would record any copy that it finds.
 - If a standby or the old mirror's keeper fails just before the zone, the heir waits 2 s and the will is contested. The cluster then takes about 3 s, where an operator would have opened on one new mirror.
 - A keeper that loses a standby with its disk is found out only at the cluster's next look.
 - An override of a cluster that is held for its heir gives way if the heir's volume returns. Once it has been decided, a standby's return does not stop it. That standby is kept.

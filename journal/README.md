@@ -102,6 +102,8 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [A copy in one pass](decisions/a-copy-in-one-pass.md). Proving, indexing and passing on a database while it arrives.
 - [One budget for a machine's disk](decisions/one-budget-for-a-disk.md). Shares for tenants and bulk work, and an archive that stays close in bytes.
 - [A key store of our own](decisions/a-key-store-of-our-own.md). An index on disk, so that a member starts without reading its database.
+- [A recovery that reads no row](decisions/a-recovery-that-reads-no-row.md). Why a volume with a damaged row still counts by its log.
+- [What a large member still paid for](decisions/what-a-large-member-still-paid-for.md). Free pages, the kept log, the checksums' memory and defragmentation.
 - [Reading a database in its file's order](decisions/reading-in-the-files-order.md). Why an old database was copied at a ninth of its disk's speed.
 - [A compaction that reads little, and one pace for a machine](decisions/a-compaction-that-reads-little.md). Compacting a database that is not in memory.
 - [Drills with old data and little memory](decisions/drills-with-old-data.md). Making a benchmark's database behave as one in service.

@@ -105,11 +105,6 @@ The better design opens the file with no free pages, and finds them during the n
 
 The member's short tests also passed with every index saved and a checkpoint every five rows. So did kube-apiserver through a zone's loss and Patroni through a recovery, with the default settings.
 
-## What remains
+## What came next
 
-1. Let a recovery go on from another base if its source is found damaged after it opens. Put that in rule 7 and the seeds. Then `etcddir.Rewrite` can link the index into the new directory, and `etcddb` can keep the list of free pages, so that no recovery scans. A volume that returns as a learner could do so already.
-2. Find the free pages in the background, as above.
-3. Move the rows' checksums out of the heap. At 8 GB they take 125 MB.
-4. Give the ledger and `etcddb` this store. That removes `PointStore`, `ResumeCompaction`, `ForgetCompactionHashes` and `sums/sweeping.go`. The store could also keep the order of responses that `etcdhooks/watchorder.go` adds.
-5. A watch of one key from far back still reads every later row, although the index knows which are the key's.
-6. Build the index before an upgrade restarts a member, so that its first start need not scan. Until then a start of over two minutes shows the upgrade as stopped, until that member serves.
+This entry describes the store as it first landed. [A recovery that reads no row](a-recovery-that-reads-no-row.md) and [what a large member still paid for](what-a-large-member-still-paid-for.md) took away the scans of recoveries, the saved list of free pages, and the checksums on the heap. The design that saves that list with each commit is in commit 2606dc8d.

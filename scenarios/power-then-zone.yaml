@@ -7,7 +7,7 @@ fleet:
 traffic: {writesPerSecond: 15}
 compactEvery: 5m
 machineMemory: {percent: 20, least: 1GiB}
-groups: [{name: lost3, data: 1GB, aged: true}]
+groups: [{name: lost3, data: 500MB, aged: true}]
 faults:
   - {at: 20s, do: kill, target: all}
   - {at: 30s, do: revive, target: z1}

@@ -56,7 +56,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			text, err := json.Marshal(map[string]any{"Replace": map[string]string{path: changed}})
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(overlay, text, 0o600))
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet", "off", "-overlay", overlay, "-failfast", "-run", bug.test, "./...").CombinedOutput()
+			// Some bugs show only if a checkpoint falls at the right moment, so the tests have several tries.
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet", "off", "-overlay", overlay, "-failfast", "-count", "5", "-run", bug.test, "./...").CombinedOutput()
 			require.NotContains(t, string(out), "[build failed]")
 			require.Regexp(t, "--- FAIL|panic: ", string(out), "no test caught it")
 		})

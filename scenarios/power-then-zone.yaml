@@ -11,5 +11,5 @@ groups: [{name: lost3, data: 500MB, aged: true}]
 faults:
   - {at: 20s, do: kill, target: all}
   - {at: 30s, do: revive, target: z1}
-  - {do: revive, target: z2}
+  - {at: 30s, do: revive, target: z2}
 grace: 10m

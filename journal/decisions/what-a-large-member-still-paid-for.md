@@ -16,7 +16,7 @@ bbolt finds its free pages by reading the whole file, unless each commit has sav
 | Compare the tree with that of the last checkpoint | It needs a reader that stays open between checkpoints, and reads every page that a sweep has written since |
 | **Start with none, and let the next scrub find them** | Chosen |
 
-Nothing is stored, so nothing can be stale, and no list without a checksum is ever believed. The pages that are found are those that a proved commit does not use, less those that bbolt had listed as of that commit. The same sweep now writes 375 MB, with the log of 11,000 puts.
+Nothing is stored, so nothing can be stale, and no list without a checksum is ever believed. The pages that are found are those that a proved commit does not use, less those that bbolt had listed as of that commit. A sweep of 36,000 rows now writes 375 MB, with the log of 11,000 puts. A put's p99 meanwhile was still 111 ms, against a target of 50, and 28 ms in a smaller sweep. The host's own disk was shared with other work, and a put's p99 during a scrub, which takes no lock, was 64 ms. So these runs can't say how much is the sweep's. Each step commits about 60 requests under the writers' lock, which is 20 ms of the disk (computed). The next thing to try, on a quiet machine, is steps of half that size.
 
 The price is that a file may grow after a start although it has room. It grows only until the next compaction has freed some pages, and the member begins a scrub by itself once the waste is a fiftieth of the file. The digest has an estimate of the free bytes, so the size in use, and the decision to defragment, stay right meanwhile.
 
@@ -27,6 +27,8 @@ bbolt takes about 100 bytes of memory to list a free page (estimated from its fo
 We had measured starts on members that were minutes old. One that has run for days keeps up to an eighth of its size in log files, so that others can catch up without a copy: 360 MB at 2 GB, and 1.4 GB at 8 GB. The agent checked all of that before each start, etcd searched all of it for its last mark of a snapshot, and a rewrite read it again. With 17 members of 5 GB, that is 14 GB, or nearly two minutes of the disk (computed). No note or target had named it.
 
 All three now begin at the last mark, which is at most 32 MiB back. etcd opens the files for its search through a variable, which the member sets. It first checks that the shorter search finds a mark, since a crash can come between the mark's file and its record.
+
+That first went wrong in one place. An agent that makes room on a full volume looked for the archive's end in the log that it had just read, which was now only the recent part, and so dropped files that the archive lacked. A test caught it.
 
 Damage in an old file now shows only when somebody wants those entries, as it always did for a member that runs. They then count as purged.
 
@@ -44,13 +46,13 @@ They took 16 bytes a row on the heap, and the collector doubled that.
 
 Each row is a step from the place before, mostly one byte, and its checksum. A chunk has 1 KB, and takes rows from its neighbour when an eighth of it is free. Memory that a large deletion frees is used again, but goes back to the system only at a restart.
 
-A scan still keeps the branches, a list of the leaves and a word or two for each row. Those are now outside the heap too, and go back when it ends. They are why a member is over 100 MB while it scrubs or receives a database of 8 GB.
+A scan still keeps the branches, a list of the leaves and a word or two for each row. Those are now outside the heap too, and go back when it ends. They come to about 160 MB at 8 GB (computed), so such a member is over its 100 MB while it scrubs or receives a copy.
 
 ## A defragmentation
 
 It read the rows in the tree's order, a thousand at a time, with the writers' lock held. On a cold, aged file that is one request for each page.
 
-Copying the pages as they lie, as a joiner's copy does, would be one pass. But it leaves half-empty pages as they are, and the new file as scattered as the old. So the rows are dealt onto 128 piles in a scratch file, and each pile is sorted by itself. That reads and writes the rows twice, in large requests. The scratch file shrinks as the new one grows, so it needs no more room than before.
+Copying the pages as they lie, as a joiner's copy does, would be one pass. But it leaves half-empty pages as they are, and the new file as scattered as the old. So the rows are dealt onto 128 piles in a scratch file, and each pile is sorted by itself. That reads and writes the rows twice, in large requests. The scratch file shrinks as the new one grows, so it needs no more room than before. The sort has run only in tests. A file that has never been compacted is taken to lie in order, and is walked. Our one timed run had such a file with its pages scattered, and so shows what the walk costs: 177 s and 332,000 reads for 1.4 GB, with a put's p99 of 1.1 s on a host whose load average was over 400.
 
 ## One store everywhere
 

@@ -42,6 +42,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [A second survivor rejoins as a learner](decisions/a-second-survivor.md). The other running member of a cluster of five.
 - [Every running member is carried into the new generation](decisions/every-member-is-carried.md). Making a false alarm cheap.
 - [Wills](decisions/wills.md). A survivor that recovers its own cluster: the design, verdicts in the ledger, the measurements, the seeds, and what remains.
+- [An heir's path](decisions/an-heirs-path.md). Eleven syncs folded into six, and the second survivor's clients.
 - [What hot recovery promises](decisions/promises-of-hot-recovery.md). The promises, as first written.
 - [What hot recovery left open](decisions/open-in-hot-recovery.md). The gaps that the first design admitted.
 

@@ -42,7 +42,7 @@ The later build has other changes too, and the rows of the table above were not 
 | The same, for the one with 256 MB | 4.3, 3.1, 2.9 s | 0.50, 0.38, 0.38 s |
 
 A rejoin itself took 17 to 40 ms in most traces, and at most 120. In `TestNoCallFailsAtEitherSurvivorOfFive` and the test after it, on the real disk, the second survivor answered 65 to 108 ms after the source, in four runs.
-That is a rejoin, a look, a write to the ledger and the change that adds it, one after another.
+That is a rejoin, a look, a write to the ledger and the change that adds it, one after another. [An heir](an-heirs-path.md#the-second-survivor) now does without the look and the write.
 
 **A wrong guess:** that only the others' clients were at risk. When a source was slow to open, the woken members still said that they were ready, and the gateway moved the source's clients to them. A source now counts as frozen until it opens.
 

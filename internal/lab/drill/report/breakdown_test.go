@@ -102,3 +102,16 @@ func TestWithNoVerdictTheLimitIsEtcdsTimeOut(t *testing.T) {
 	r.Summarize()
 	require.Equal(t, 1004*milli, r.Summary.OfLost.Limit.Least)
 }
+
+func TestTheWaitsOfAStarvedClientAreShownApartAndStillCount(t *testing.T) {
+	stalled := recovered("op0", 40*milli)
+	stalled.Outages, stalled.Writable = append(stalled.Outages, Span{9 * second, 9*second + 900*milli}), stalled.Writable+900*milli
+	stalled.ClientWaits = 700 * milli
+	r := run(0, stalled, recovered("op0", 40*milli))
+	r.Summarize()
+	var text strings.Builder
+	r.Text(&text)
+	require.Regexp(t, `of a starved client's host +\S+ +700 `, text.String())
+	require.Regexp(t, `in all, without those +300 +500 `, text.String())
+	require.Equal(t, 1200*milli, r.Summary.Writable.P99)
+}

@@ -30,8 +30,8 @@ func takeCharge(ctx context.Context, dir string) (lock *os.File, _ heldPorts, _ 
 	if err != nil {
 		return nil, nil, err
 	}
-	ports := heldPorts{}
-	if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+	ports, fd := heldPorts{}, int(lock.Fd())
+	if err = unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
 		return lock, ports, err
 	}
 	slog.Info("another gateway runs on this directory, so this one stands by")
@@ -39,7 +39,7 @@ func takeCharge(ctx context.Context, dir string) (lock *os.File, _ heldPorts, _ 
 	locked := make(chan error, 1)
 	go func() {
 		defer end()
-		locked <- unix.Flock(int(lock.Fd()), unix.LOCK_EX)
+		locked <- unix.Flock(fd, unix.LOCK_EX)
 	}()
 	for pause := time.Duration(0); sleep(standing, pause); pause = copyAgainAfter {
 		_ = meetAt(dir, standbyFile, func(at *net.UnixAddr) error { return ports.copyFrom(standing, at) }) // the other may be starting or ending

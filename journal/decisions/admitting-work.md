@@ -55,6 +55,16 @@ etcd's transport between members is HTTP/1, so each renewal that a follower pass
 
 ## Why a burst takes over two seconds to end
 
-A trace of the queues through a burst, on a busy host, showed the cause. Each call that is abandoned while under way takes one from the width. The first time-outs come all together, so a width of 160 to 240 falls to 8 within half a second. Eight calls make small batches, and a member that shares its core then answers a tenth of what it could, for a second or more, while the retries pile up. Up to a quarter as many calls as are answered also time out, where they should have been refused.
+A trace of the queues through a burst, on a busy host, suggested a cause. Each call that is abandoned while under way takes one from the width. The first time-outs come all together, so a width of 160 to 240 falls to 8 within half a second. Eight calls make small batches, and a member that shares its core then answers a tenth of what it could, for a second or more, while the retries pile up. Up to a quarter as many calls as are answered also time out, where they should have been refused.
 
-Three changes were tried: a quarter as much shrinking for each abandoned call, a least width of 32 or 64, and a shorter wait in the queue. One run had a sixteenth of the time-outs at twice the capacity, but its bursts took longer to end. The host was too busy to tell any of them from noise, so none was kept.
+Three changes were tried: a quarter as much shrinking for each abandoned call, a least width of 32 or 64, and a shorter wait in the queue. One run had a sixteenth of the time-outs at twice the capacity, but its bursts took longer to end. The host was too busy to tell any of them from noise. So they were compared in the model on fake time, with clients that try four times, twelve seeds each, and stalls that stand for a shared core. The cells give the mean time until no call needs a second try, in seconds.
+
+| | 600 calls a second, no stalls | 600, stalls of 40 ms | 400, of 80 ms | 200, of 80 ms |
+| --- | --- | --- | --- | --- |
+| As it was | 1.5 | 1.2 | 1.2 | 2.0 |
+| The width shrinks a quarter as fast | 1.5 | 1.3 | 1.3 | 2.3 |
+| The least width is 32 | 1.5 | 1.3 | 1.7 | 2.3 |
+| A call may queue for a quarter of its time-out, in place of half | 1.4 | 0.9 | 1.0 | 1.9 |
+| **And one that has queued for two fifths of it is refused at its turn** | 1.0 | 0.8 | 1.0 | 1.7 |
+
+So the guess about the width was wrong, at least in the model: what a wider one begins, it also lets time out. The shorter queue was kept. It answers 1 to 8% fewer calls around a burst, since it sheds the backlog that the longer one worked off afterwards.

@@ -254,7 +254,7 @@ func (q *Queue) takeTurn(now time.Duration) {
 		return
 	}
 	c := client.calls[0]
-	if q.spell.tooLate(c, q.width.typical, now) {
+	if q.spell.tooLate(c, now) {
 		q.spell.troubled = now
 		q.gauge.Missed(now-c.arrived, now)
 		q.refuse(c, Late)

@@ -178,7 +178,7 @@ func TestCallersThatStateNoTimeOutAreJudgedByWhenTheyLeave(t *testing.T) {
 	assert.Less(t, m.ends["timed out"], 50, m.ends)
 }
 
-func TestABurstWithRetriesIsOverWithinTwoSeconds(t *testing.T) {
+func TestABurstWithRetriesIsOverSoonAfterItsLastRetries(t *testing.T) {
 	m, client := newModel(400, 5*ms), new(Client)
 	retries := map[time.Duration][]int{}
 	try := func(n int) {
@@ -200,7 +200,7 @@ func TestABurstWithRetriesIsOverWithinTwoSeconds(t *testing.T) {
 		}
 	}
 	m.run(3*time.Second, load(1000))
-	m.run(2*time.Second, load(200))
+	m.run(1100*ms, load(200))
 	m.forget()
 	m.run(time.Second, load(200))
 	assert.Len(t, m.ends, 1, m.ends)

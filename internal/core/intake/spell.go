@@ -74,16 +74,17 @@ func (s *spell) timeout(c *Call) time.Duration {
 	return c.Timeout
 }
 
-// tooLong reports whether a call with so many ahead of it would wait for more than half of the time that it can spare. It
+// tooLong reports whether a call with so many ahead of it would wait for more than a quarter of the time that it can spare. A longer
+// queue would answer no more calls, and its backlog would outlast the overload. It
 // goes by the best of the last periods, so that a stall is not taken for the member's pace.
 func (s *spell) tooLong(ahead int, c *Call, typical time.Duration) bool {
 	wait, timeout := time.Duration(ahead)*slices.Min(s.gaps[:]), s.timeout(c)
-	return wait > LongestWait || timeout > 0 && wait > (timeout-typical)/2
+	return wait > LongestWait || timeout > 0 && wait > (timeout-typical)/4
 }
 
-// tooLate reports whether a call whose turn has come would probably be abandoned. Its caller is better off with a
-// refusal, which says that nothing was written.
-func (s *spell) tooLate(c *Call, typical, now time.Duration) bool {
+// tooLate reports whether a call whose turn has come has waited far longer than tooLong allows, and so may well be abandoned.
+// Its caller is better off with a refusal, which says that nothing was written.
+func (s *spell) tooLate(c *Call, now time.Duration) bool {
 	timeout := s.timeout(c)
-	return timeout > 0 && now-c.arrived+min(2*typical, timeout/3) > timeout
+	return timeout > 0 && now-c.arrived > timeout*2/5
 }

@@ -103,13 +103,13 @@ func TestAConnectionOverTheLimitGetsInOnceAnotherHasLeft(t *testing.T) {
 	for i, client := range clients {
 		c.put(client, fmt.Sprint(i), "1")
 	}
+	require.NoError(t, clients[0].Close())
+	c.put(p.client(), "late", "1")
 	for name, dial := range putters {
 		ctx, cancel := context.WithTimeout(c.context(), time.Second/4)
 		require.Error(t, dial(p)(ctx, "refused", nil), name)
 		cancel()
 	}
+	awaitMeter(t, p.meter(`requorum_member_limited_total\{limit="connections"\}`), func(refused float64) bool { return refused > 0 })
 	c.put(clients[1], "still", "1")
-	require.NoError(t, clients[0].Close())
-	p.limit(fleet.Limits{Connections: 4}) // the two gRPC clients above go on dialling
-	c.put(p.client(), "late", "1")
 }

@@ -74,6 +74,8 @@ In a run of 130 s, the machine was called slow after 2 s, and its four members w
 ## What is left
 
 - A call that is already at the slow member waits for two or three of its saves, or for one of its pauses. No graceful move can shorten that. It would take a gateway that can send a request again.
+- A machine that is stopped for long enough looks hung, and a gateway may then cut its clients. In one drill of six clusters on a crowded host, stops of up to 500 ms failed 3 of 7,564 requests that way, and stops of up to 200 ms failed none of 7,663. We did not trace those three.
+- `storm-starved` has run only as a small copy, on a host that was too crowded for its times to mean anything. So nothing yet shows how much of the full fleet's 5.8 s this removes.
 - Followers that a write does not wait for are not timed by their leader, so a machine whose only trouble is a steady delay in its network is left to [the echoes](leaving-a-sick-zone.md).
 - A lone voter, or one of two, waits for a slow keeper until the operators have judged that machine.
 - An agent that starts on a machine which is already slow takes that for usual, unless CPU time is being withheld. The planner's fixed limit of 300 ms still covers the worst of those cases.

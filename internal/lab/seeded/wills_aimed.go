@@ -18,6 +18,7 @@ var aimedAtWills = []fault{
 	{"heir opens unseen, and a standby is lost", withWill(loseStandbyUnseen)},
 	{"heir opens unseen, and its volume goes back", withWill(undoHeirUnseen)},
 	{"heir opens unseen, and the ledger is lost", withWill(loseLedgerInContest)},
+	{"heir commits its tail, and never opens", withWill(commitTailUnopened)},
 	{"standby forgets its seal", withWill(forgetStandbysSeal)},
 	{"word comes again after a decline", withWill(repeatDeclinedWord)},
 	{"word comes after a rebuild", withWill(delayWordPastRebuild)},
@@ -92,6 +93,39 @@ func forgetHeirsSeal(w *world, will *fleet.Will) {
 func reachOneStandby(w *world, will *fleet.Will) {
 	w.cutApart([]*machine{w.heirsMachine(will)}, []*machine{w.machine(pick(w, will.Standbys).Site.Machine)})
 	w.alarmHeir(will, w.judgeWillsZone)
+}
+
+// commitTailUnopened leaves an heir that led with writes which its followers sent, and lack. It commits those alone, out of
+// everybody's reach. The followers then go on without it, and propose their writes again.
+func commitTailUnopened(w *world, will *fleet.Will) {
+	for _, leader := range filter(w.processes, (*process).leads) {
+		leader.transfer(will.Heir.Member, uint64(leader.term()))
+	}
+	w.after(nil, 100*ms, func() { loseHeirsTail(w, will) })
+}
+
+func loseHeirsTail(w *world, will *fleet.Will) {
+	m, zone := w.heirsMachine(will), w.willsZone()
+	w.lasting("the cut from the heir", w.net.cut([]host{m.host}, hostsOf(zone)))
+	for _, follower := range zone {
+		for _, p := range follower.processes() {
+			w.askOnce(p, true, func() {})
+		}
+	}
+	w.after(nil, 20*ms, func() {
+		var pauses []func()
+		for _, follower := range zone {
+			for _, p := range follower.processes() {
+				pauses = append(pauses, w.pause(p.actor))
+			}
+		}
+		resume := w.lasting("the followers' pause", all(pauses...))
+		w.alarmHeir(will, w.judgeWillsZone)
+		w.at("heir decides", func() {
+			w.lasting("the heir's absence", w.sever([]*machine{m}, w.disksOn([]*machine{m})))
+			w.after(nil, 100*ms, resume)
+		})
+	})
 }
 
 // onceHeirServes hides the heir, so that it takes writes of which no floor is reported, and then acts.

@@ -171,9 +171,16 @@ func TestARoleThatRotsGrantsNothing(t *testing.T) {
 	joiner := leader.join(c.createIn(2, fleet.AsEmpty).run())
 	serve(time.Hour, leader, joiner)
 	joiner.bury(joiner.client())
-	joiner.alter("/public/", "/PUBLIC/")
-	_, err := pb.NewAuthClient(joiner.dial(c.tenant)).RoleGet(ctx, &pb.AuthRoleGetRequest{Role: "reader"})
-	require.Error(t, err)
+	// Each commit moves the role's page, so one that is under way can leave a sound copy behind the alteration.
+	for tries := 1; ; tries++ {
+		joiner.alter("/public/", "/PUBLIC/")
+		role, err := pb.NewAuthClient(joiner.dial(c.tenant)).RoleGet(ctx, &pb.AuthRoleGetRequest{Role: "reader"})
+		if err != nil {
+			break
+		}
+		require.Equal(t, "/public/", string(role.Perm[0].Key))
+		require.Less(t, tries, 3, "the rot is never noticed")
+	}
 	joiner.requireCondemned()
 }
 

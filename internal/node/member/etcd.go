@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -36,6 +37,8 @@ const (
 	// BatchInterval is how often the database is committed while writes keep coming. A write is durable in the log, so
 	// this only bounds what a restart replays. At etcd's 100 ms, the database makes most of the syncs.
 	BatchInterval = 30 * time.Second
+	// Each member takes up to batchSpread off that, so that those which start together don't commit together for ever.
+	batchSpread = 10 * time.Second
 	// quietCommit is how soon it is committed once they have stopped, or after a compaction.
 	quietCommit = 3 * time.Second
 	// batchLimit commits a busy database sooner, since writes wait for a commit and reads copy whatever
@@ -96,7 +99,7 @@ func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 		MaxWALFiles: 0, // releaseLog purges instead
 
 		QuotaBackendBytes: m.Tuning.Quota(), BackendFreelistType: bbolt.FreelistMapType,
-		BackendBatchInterval: BatchInterval, BackendBatchLimit: batchLimit,
+		BackendBatchInterval: BatchInterval - rand.N(batchSpread), BackendBatchLimit: batchLimit,
 		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: m.Tuning.Compaction,
 
 		LeaseCheckpointInterval: leases.CheckpointEvery,

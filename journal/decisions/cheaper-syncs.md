@@ -34,8 +34,14 @@ So a mirror is written ahead with a word of its own. A sector that a save never 
 
 ## Fewer commits
 
-The database is committed every 30 s where it was every 3. The quota and the disk's reserve were already kept by a commit after so many bytes. A commit still follows 3 s after the last write, so that sizes are reported as soon as before. I first missed that bbolt counts a compaction's pages as free only some commits later, which under steady writes now took over a minute. So the three commits after a compaction are 3 s apart. A tenant that writes less often than that gains nothing, and one that never pauses replays up to 30 s or 1,000 changes after a crash.
+The database is committed every 20 to 30 s where it was every 3. Each member draws its own interval, or those that start together would commit together. The quota and the disk's reserve were already kept by a commit after so many bytes. A commit still follows 3 s after the last write, so that sizes are reported as soon as before. I first missed that bbolt counts a compaction's pages as free only some commits later, which under steady writes now took over a minute. So the three commits after a compaction are 3 s apart. A tenant that writes less often than that gains nothing, and one that never pauses replays up to 30 s or 1,000 changes after a crash.
+
+## What each gained
+
+[Performance](../../docs/reference/performance.md#requests-of-the-disk) has the table. Writing ahead took 16% off a mirrored cluster's write requests, and fewer commits 7% more, which leaves 8.7 where 8 is the least. The log's zeros alone took a lone member from 1.51 flushes for each put of 2 KB to 1.02. The filler was not measured alone. No gain in CPU was shown: members took 11.9, 13.8 and 13.7 millicores in those three runs, on a host whose load was rising. Cheaper chores and reports were not tried.
 
 ## Tests
 
 `TestAPowerCutAmidSmallWritesLosesNone` shuts a real ext4 down without a flush, five times, under a member that has zeros ahead and has not committed. `TestAPowerCutMayLeaveAnySectorsOfASaveOverFiller` tries every subset of a save's sectors.
+
+A fleet of six machines also lost all power four times, under 600 puts a second. It lost none of 6,888 acknowledged writes, and no agent or operator logged damage.

@@ -45,4 +45,6 @@ The flooder waited 5.2 s when it lost its quorum, nearly all of it for its new m
 
 These are single runs on a host with a load average of 50 to 100. Reports lost because each hop adds its own staleness, and because a will's standby is told where to begin only every 10 s.
 
+What is left is the archive's own pace. An agent on a full core took 12 to 18 ms for each megabyte, so it ran 15 to 60 entries behind. In the best run, the source took 254 ms to send 10 MB to two keepers on one core. I did not profile either. The next steps are to make a segment in fewer passes over its bytes, and to send a mirror's backlog in pieces that overlap with their syncs.
+
 Slowing a writer while its archive lags was tried, and removed. Tied to the disk's limit it did nothing, since the leader was short of CPU and not of disk. Without that tie, it would hold every bulk load to the speed of one upload to the store.

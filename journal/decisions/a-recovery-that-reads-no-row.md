@@ -38,6 +38,8 @@ In both cases the cluster goes on from the archive, or is blocked. No write is l
 
 A blocked cluster has its volumes read in full, so that an override can't choose a damaged one. After a power cut, every cluster on the first machine to return is blocked until the others do. All their databases would then be read at once, and the starts would have to share the disk with that. A database of up to 1 GiB was even read under the volume's lock. We found this by reading the code. Any database over 64 MiB is now read in the background, and a start ends that reading.
 
+The scenarios `power-dense` and `power-then-zone`, and a comparison with the code before this change, still have to be run on a quiet machine. One run of a small form of `power-then-zone` recovered both clusters cold and lost no write. Its sources took 11 s from the decision to their start, on a host with a load average of 460, and we did not find out how much of that was the load.
+
 ## Wrong guesses
 
 - We expected a power cut to be a cold recovery. If every machine returns, the members just start again in the same generation. It is a recovery only if a majority stays away, which `scenarios/power-then-zone.yaml` now does.

@@ -52,7 +52,14 @@ A scan still keeps the branches, a list of the leaves and a word or two for each
 
 It read the rows in the tree's order, a thousand at a time, with the writers' lock held. On a cold, aged file that is one request for each page.
 
-Copying the pages as they lie, as a joiner's copy does, would be one pass. But it leaves half-empty pages as they are, and the new file as scattered as the old. So the rows are dealt onto 128 piles in a scratch file, and each pile is sorted by itself. That reads and writes the rows twice, in large requests. The scratch file shrinks as the new one grows, so it needs no more room than before. The sort has run only in tests. A file that has never been compacted is taken to lie in order, and is walked. Our one timed run had such a file with its pages scattered, and so shows what the walk costs: 177 s and 332,000 reads for 1.4 GB, with a put's p99 of 1.1 s on a host whose load average was over 400.
+Copying the pages as they lie, as a joiner's copy does, would be one pass. But it leaves half-empty pages as they are, and the new file as scattered as the old. So the rows are dealt onto 128 piles in a scratch file, and each pile is sorted by itself. That reads and writes the rows twice, in large requests. The scratch file shrinks as the new one grows, so it needs no more room than before.
+
+| one cold, scattered file, in one run each on an overloaded host | file, MB | read requests | s | a put's p99 meanwhile, ms |
+| --- | --- | --- | --- | --- |
+| Walked in the tree's order, with no lock | 1,480 | 332,000 | 177 | 1,115 |
+| Sorted on the disk | 740 | 3,035 | 23 | 176 |
+
+The scratch file was read back from the page cache there. A file that has never been compacted is taken to lie in order, and is still walked.
 
 ## One store everywhere
 

@@ -72,6 +72,12 @@ These are for `storm` on one quiet host of 32 cores, with a quicker scheduler an
 
 The median gained 120 ms, and the p99 got worse. Those were the clients of five-voter clusters that had moved to the survivor which was not the heir, and so waited for its rejoin. An operator picks the source by where the clients are, and a will is made before they move. Gateways now prefer the survivor that the will does.
 
+In the model of 4,000 clusters, wills took the p99 from between 0.78 and 1.52 s to between 0.28 and 0.35 s, and the operators' CPU to a quarter. [The manual](../../docs/reference/performance.md#modelled-fleets) has each run. After the verdict's 150 ms, the largest part is the 50 to 115 ms until the median word was sent. We have not split that between the ledger and the work that the verdict sets off in the same process.
+
+Half of those recoveries were recorded within 0.8 s of the fault, and the last after 1.8 s. We infer that these few already had a reconciler, whose early look waited its full 1.75 s for an alarm that the heir had ended before it was reported. Such a look should end when the cache shows the will in effect.
+
+`tenfold` did not reach its fault within 150 s, with 2,186 clusters still due a will or a mirror. We did not profile that. The operators are nearly saturated at rest there, the making of standbys waits in no queue, and a draft that is not confirmed in 5 s is dropped, so they may be making the same wills again and again.
+
 ## The seeds
 
 `-blow wills` gives the cluster a majority in one zone, waits for its will, and then takes the zone away, truly or not, with faults at each of 13 steps of the will. `-blow 'wills and a disaster'` adds lost and old ledgers, and deletion. Thirteen aimed blows each set one trap. These runs have what the model lacked: Raft's elections, wardens, deletion, an old ledger, pauses and the second survivor's return. They have no mixed versions.
@@ -128,3 +134,5 @@ With that check mended, and before verdicts were stored in the ledger, 16,000 se
 2. **The word by rack.** An operator makes one call of about 3 KB for each heir, and reads an answer with a certificate. The signed word could name each rack's wills instead, if their heirs held that version of the record and the floors came from the agents.
 3. **A verdict on the early word.** A zone is in doubt 57 ms before it is down. A verdict written then would take the ledger and the words off the path altogether, since an heir waits for its alarm. We left it out because one operator's doubt, with no majority behind it, would then cost every exposed cluster its will for a second or two.
 4. **`Expect` and `reconcile/ahead.go` stay.** We had meant to delete them. But the operators still take each step for a lone voter, in the middle of a repair, after a rebuild of the ledger and until an upgrade is finished. The look that reads no ledger also serves the releases of the first item.
+5. **`tenfold`.** Give the making of standbys a queue, and count a draft's 5 s from its turn. Then profile the start and the storm.
+6. **A shorter wait.** We have not measured what a needless recovery by will costs clients, nor `suspectAfter: 60ms`. The default stays at 150 ms.

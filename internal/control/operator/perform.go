@@ -208,6 +208,9 @@ func (w *worker) stepEnded(ctx context.Context, e reconcile.StepEnded) {
 		return
 	}
 	if e.Step.Word != nil {
+		if first := w.o.heralds.outcome(&e.Record.Cluster); first != nil { // the heir had the word before this reconciler sent it
+			w.noteWord(&e.Record.Cluster, first.sent, first.answered, first.reply.Ends)
+		}
 		w.noteWord(&e.Record.Cluster, time.Now().Add(-e.Took), time.Now(), nil)
 	}
 	if e.Step.Renew {

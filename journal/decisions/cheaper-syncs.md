@@ -32,16 +32,21 @@ A keeper knew a torn save by the file's size: only a frame that ends early was n
 
 So a mirror is written ahead with a word of its own. A sector that a save never reached still has that filler, and one that was lost has zeros or noise. The keeper still notices a cut file by its size, which it now remembers. One case is weaker than before: a disk that acknowledges a write and then keeps the old sector looks like a torn save. A disk that lost the file's new size did that already. The running member finds either, since it remembers what its mirror has answered.
 
-## Fewer commits
+## Fewer commits, which were taken out again
 
-The database is committed every 20 to 30 s where it was every 3. Each member draws its own interval, or those that start together would commit together. The quota and the disk's reserve were already kept by a commit after so many bytes. A commit still follows 3 s after the last write, so that sizes are reported as soon as before. I first missed that bbolt counts a compaction's pages as free only some commits later, which under steady writes now took over a minute. So the three commits after a compaction are 3 s apart. A tenant that writes less often than that gains nothing, and one that never pauses replays up to 30 s or 1,000 changes after a crash.
+Commit 6b468ec8 committed a busy database every 30 s in place of every 3, and a quiet one 3 s after its last write. That took a put from 9.3 write requests to 8.7. I had checked the known trap, which is the quota, and missed two others that the full tests found:
+
+- bbolt counts a compaction's pages as free only some commits later, which now took over a minute. Quicker commits after a compaction mended that.
+- The revision that an override guarantees comes from the database, and from those later entries that are sure to move it. A rolled-back volume whose database had never been committed was guaranteed only revision 1, though its log had more. Nothing was lost, but a person would have been told far less than the truth.
+
+The second is not worth 7% of the requests, so commits are 3 s apart again. To try once more, first work a volume's revision out by applying its log. Members that start together should also draw different intervals.
 
 ## What each gained
 
-[Performance](../../docs/reference/performance.md#requests-of-the-disk) has the table. Writing ahead took 16% off a mirrored cluster's write requests, and fewer commits 7% more, which leaves 8.7 where 8 is the least. The log's zeros alone took a lone member from 1.51 flushes for each put of 2 KB to 1.02. The filler was not measured alone. No gain in CPU was shown: members took 11.9, 13.8 and 13.7 millicores in those three runs, on a host whose load was rising. Cheaper chores and reports were not tried.
+[Performance](../../docs/reference/performance.md#requests-of-the-disk) has the table. Writing ahead took 16% off a mirrored cluster's write requests, which leaves 9.3 where 8 is the least. The log's zeros alone took a lone member from 1.51 flushes for each put of 2 KB to 1.02. The filler was not measured alone. No gain in CPU was shown: members took 11.9, 13.8 and 13.7 millicores with neither change, with the first and with both, on a host whose load was rising. Cheaper chores and reports were not tried.
 
 ## Tests
 
-`TestAPowerCutAmidSmallWritesLosesNone` shuts a real ext4 down without a flush, five times, under a member that has zeros ahead and has not committed. `TestAPowerCutMayLeaveAnySectorsOfASaveOverFiller` tries every subset of a save's sectors.
+`TestAPowerCutAmidSmallWritesLosesNone` shuts a real ext4 down without a flush, five times, under a member that has zeros ahead. `TestAPowerCutMayLeaveAnySectorsOfASaveOverFiller` tries every subset of a save's sectors.
 
 A fleet of six machines also lost all power four times, under 600 puts a second. It lost none of 6,888 acknowledged writes, and no agent or operator logged damage.

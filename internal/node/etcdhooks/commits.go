@@ -7,9 +7,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 )
 
-// Pending counts the changes in a backend's batch, which must be locked.
-func Pending(b backend.Backend) int { return *field[int](b, "batchTx", "batchTx", "pending") }
-
 // WritePagesWith is for a commit hook. bbolt then writes the commit's pages through what is made for its file, and syncs the file itself.
 func WritePagesWith(b backend.Backend, writer func(*os.File) io.WriterAt) {
 	tx, file := OpenBatch(b)

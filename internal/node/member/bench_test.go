@@ -234,7 +234,7 @@ func BenchmarkBoot(b *testing.B) {
 	p := c.form(1)[0]
 	serve(time.Hour, p)
 	preload(b, p.client(), *bootMB)
-	time.Sleep(2 * quietCommit)
+	time.Sleep(2 * BatchInterval)
 	b.Logf("the database has %d MB", p.state().Bytes>>20)
 	p.kill()
 	for _, cache := range []string{"warm", "cold"} {

@@ -208,26 +208,3 @@ func (m *member) commitOften(ctx context.Context) {
 		m.checkGrowth(ctx)
 	}
 }
-
-// commitsToFree is how many commits bbolt needs after a deletion's own, before it counts the pages as free.
-const commitsToFree = 3
-
-// commitSooner commits the database when waiting for more writes would gain nothing, or would cost something. That is once
-// the writes have stopped, and just after a compaction, whose pages can't be used again until then.
-func (m *member) commitSooner(ctx context.Context) {
-	var last int
-	for waited := time.Duration(0); pace.NextChore(ctx); {
-		db := m.node.sums.Backend()
-		changes, freeing := db.Uncommitted(), m.upkeep.commitsOwed.Load() > 0
-		if changes == 0 || changes != last && !freeing {
-			waited = 0
-		} else if waited += pace.ChoreEvery; waited >= quietCommit-pace.ChoreEvery { // it took up to one beat to see the change
-			if freeing {
-				m.upkeep.commitsOwed.Add(-1)
-			}
-			db.ForceCommit()
-			changes, waited = 0, 0
-		}
-		last = changes
-	}
-}

@@ -112,7 +112,6 @@ func classOfCopy(urgent bool) diskshare.Class {
 func (m *member) paceSweeps() func(diskshare.Cost) {
 	standing, awaited := budget.Open(diskshare.Standing), budget.Open(diskshare.Awaited)
 	return func(c diskshare.Cost) {
-		m.upkeep.commitsOwed.Store(commitsToFree)
 		if m.isBooted() && (m.upkeep.tight.Load() || m.node.alarmed(pb.AlarmType_NOSPACE)) {
 			awaited.Spend(c)
 		} else {

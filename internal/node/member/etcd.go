@@ -2,7 +2,6 @@ package member
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -34,13 +33,9 @@ const (
 	bytesPerKeptEntry              = 32 << 10
 	// typicalEntryBytes sizes the log files to reach as far back as those entries.
 	typicalEntryBytes = 4 << 10
-	// BatchInterval is how often the database is committed while writes keep coming. A write is durable in the log, so
-	// this only bounds what a restart replays. At etcd's 100 ms, the database makes most of the syncs.
-	BatchInterval = 30 * time.Second
-	// Each member takes up to batchSpread off that, so that those which start together don't commit together for ever.
-	batchSpread = 10 * time.Second
-	// quietCommit is how soon it is committed once they have stopped, or after a compaction.
-	quietCommit = 3 * time.Second
+	// BatchInterval is how often the database is committed. A write is durable in the log, so this bounds what a restart
+	// replays, and how far an override's guaranteed revision can lag. At etcd's 100 ms, the database makes most of the syncs.
+	BatchInterval = 3 * time.Second
 	// batchLimit commits a busy database sooner, since writes wait for a commit and reads copy whatever
 	// is not committed. It is about what etcd's 100 ms gather at full speed.
 	batchLimit = 1000
@@ -99,7 +94,7 @@ func (m *member) etcdConfig(databaseBytes int64) (config.ServerConfig, error) {
 		MaxWALFiles: 0, // releaseLog purges instead
 
 		QuotaBackendBytes: m.Tuning.Quota(), BackendFreelistType: bbolt.FreelistMapType,
-		BackendBatchInterval: BatchInterval - rand.N(batchSpread), BackendBatchLimit: batchLimit,
+		BackendBatchInterval: BatchInterval, BackendBatchLimit: batchLimit,
 		AutoCompactionMode: embed.CompactorModePeriodic, AutoCompactionRetention: m.Tuning.Compaction,
 
 		LeaseCheckpointInterval: leases.CheckpointEvery,

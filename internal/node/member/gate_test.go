@@ -295,7 +295,7 @@ func TestADetachedMajorityRefusesEachKindOfCall(t *testing.T) {
 			for _, p := range members {
 				p.await(func(s message.MemberState) bool { return s.Floor.Revision >= fleet.Revision(revision) })
 			}
-			time.Sleep(quietCommit + time.Second)
+			time.Sleep(BatchInterval + time.Second)
 			seal()
 			for _, p := range detached {
 				require.NoError(t, unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))

@@ -128,7 +128,6 @@ func (m *member) run(ctx context.Context) error {
 		go m.watchWaits(life)
 		go m.logins.Share(life)
 		go m.commitOften(life)
-		go m.commitSooner(life)
 		go m.announceLaps(life)
 		go m.renewLease(life)
 		go m.leases.Run(life)

@@ -17,9 +17,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/slow"
-	"requorum/internal/node/etcddb"
 	"requorum/internal/node/etcddir"
-	"requorum/internal/node/pace"
 )
 
 // loopDisk is an ext4 file system with a journal, on a device of its own.
@@ -95,7 +93,7 @@ func TestASmallWriteDoesNotCommitTheFileSystemsJournal(t *testing.T) {
 	require.Less(t, float64(disk.flushes()-before)/puts, 1.25)
 }
 
-// The log has zeros ahead, and the database has not been committed since its member started.
+// The log has zeros ahead of its end.
 func TestAPowerCutAmidSmallWritesLosesNone(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
@@ -129,34 +127,4 @@ func TestAPowerCutAmidSmallWritesLosesNone(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, acknowledged, found.Count)
 	}
-}
-
-func TestADatabaseIsCommittedOnlyOnceItsWritesPause(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	p := c.form(1)[0]
-	serve(time.Hour, p)
-	committed := func() (revision fleet.Revision) {
-		eventually(t, func() error { // a commit may be under way
-			db, err := etcddb.Read(etcddir.DatabasePath(p.dataDir()))
-			if err == nil {
-				revision = db.Revision
-			}
-			return err
-		})
-		return revision
-	}
-	client := p.client()
-	first := c.put(client, "k", "v")
-	last, longestGap := first, time.Duration(0)
-	for range 25 {
-		began := time.Now()
-		time.Sleep(200 * time.Millisecond)
-		last = c.put(client, "k", "v")
-		longestGap = max(longestGap, time.Since(began))
-	}
-	if longestGap < pace.ChoreEvery { // or a busy machine has made a pause
-		require.Less(t, committed(), fleet.Revision(first+2))
-	}
-	require.Eventually(t, func() bool { return committed() == fleet.Revision(last) }, BatchInterval/2, 100*time.Millisecond)
 }

@@ -73,7 +73,7 @@ func TestALeaderThatRejoinedBeforeItsFirstMarkFillsAnEmptyMember(t *testing.T) {
 	for i := range 3 {
 		c.put(client, fmt.Sprint(i), strings.Repeat("v", 400<<10))
 	}
-	time.Sleep(quietCommit + 3*pace.ChoreEvery) // for the entries to leave the memory, and reach the database
+	time.Sleep(BatchInterval + 3*pace.ChoreEvery) // for the entries to leave the memory, and reach the database
 	members[0].kill()
 	second.freeze(1)
 	origin, _ := k.leadAlone(source, old)

@@ -29,8 +29,6 @@ const (
 // upkeep is what the member last found of its database's size.
 type upkeep struct {
 	tight, bloated atomic.Bool
-	// commitsOwed are those that the pages of the last compaction still wait for.
-	commitsOwed atomic.Int32
 	// busy lasts until it takes clients again, so that no other member begins.
 	busy atomic.Bool
 	// restUntil is the api.Uptime before which it is not tried again after a failure, such as a full disk.

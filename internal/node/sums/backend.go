@@ -134,12 +134,6 @@ func (b *Backend) Close() error {
 	return b.Backend.Close()
 }
 
-// Uncommitted counts the changes that the next commit will write.
-func (b *Backend) Uncommitted() (changes int) {
-	_ = b.withBatch(func() { changes = etcdhooks.Pending(b.Backend) }) // a closed one has none
-	return changes
-}
-
 // ForceCommit does nothing once the backend is closed, where etcd's would end the process.
 func (b *Backend) ForceCommit() {
 	b.closing.RLock()

@@ -229,7 +229,11 @@ func TestLocksWatchesAndSilentConnectionsThatWaitHoldNoPlace(t *testing.T) {
 	leases, err := client.Leases(ctx)
 	require.NoError(t, err)
 	for _, lease := range leases.Leases {
-		go v3lockpb.NewLockClient(conn).Lock(ctx, &v3lockpb.LockRequest{Name: []byte("lock"), Lease: int64(lease.ID)}) //nolint:errcheck // all but one wait for good
+		go func() { // all but one wait for good, and a starved member may time one out before it has joined the queue
+			_ = pace.Poll(ctx, func() (bool, error) { // it ends with the test
+				return errOf(v3lockpb.NewLockClient(conn).Lock(ctx, &v3lockpb.LockRequest{Name: []byte("lock"), Lease: int64(lease.ID)})) == nil, nil
+			})
+		}()
 	}
 	fresh := p.client()
 	eventually(t, func() error {

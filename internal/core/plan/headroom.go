@@ -29,6 +29,17 @@ func (p *planner) waitForHeadroom(m fleet.Member) (waiting bool) {
 	return true
 }
 
+// keepPlaceInLine lets a member's waits run on until it starts. On a machine that is full, many passes find no quorum in
+// time or see the turn with another, and a wait that began again after each would never end.
+func (p *planner) keepPlaceInLine(m fleet.Member) {
+	if agent := p.Volumes[m.Volume].Agent; agent != nil && agent.Running {
+		return
+	}
+	for _, t := range []timer{inLine, firstInLine} {
+		p.observe(watch{Condition: Condition{timer: t, Volume: m.Volume, Generation: p.Cluster.Generation}, holds: unknown})
+	}
+}
+
 // machinesFor lists the machines that a new member adds work to.
 func machinesFor(c *fleet.Cluster, m fleet.Member, at fleet.MachineID, lives func(fleet.Member) bool) []fleet.MachineID {
 	machines := []fleet.MachineID{at}

@@ -8,6 +8,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/headroom"
+	"requorum/internal/core/message"
 )
 
 // regrowing is a cluster of three that has so many voters, and joiners that are ready to start on machines whose clients are at a level.
@@ -44,4 +45,25 @@ func TestAThirdVoterWaitsForItsTurnAndForItsNeighboursCalls(t *testing.T) {
 		require.Equal(t, started, s.after(time.Millisecond))
 	}
 	require.Equal(t, started, regrowing(2, headroom.Late).after(headroom.LongestInLine), "its turn never comes")
+}
+
+// On a machine that is full, looks go unanswered and the line changes from one second to the next.
+func TestAWaitForHeadroomOutlastsAMissedLookAndALostTurn(t *testing.T) {
+	s := regrowing(2, headroom.Failing)
+	s.giveTurn(3)
+	require.Empty(t, s.after(5*time.Second))
+
+	var answer *message.MemberState
+	for n := 1; n <= 2; n++ {
+		s.see(n, func(v *Seen) { answer, v.Member = v.Member, nil })
+		s.next()
+		s.see(n, func(v *Seen) { v.Member = answer })
+	}
+	require.Empty(t, s.after(5*time.Second))
+
+	place := s.Line[machineID(3)]
+	s.Line[machineID(3)] = headroom.Place{Worst: place.Worst, Failing: place.Failing, Turn: "another"}
+	require.Empty(t, s.next())
+	s.Line[machineID(3)] = place
+	require.Equal(t, []string{"run c.3 on m3"}, s.after(5*time.Second))
 }

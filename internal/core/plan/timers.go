@@ -86,6 +86,7 @@ func (p *planner) observeMembers() {
 	}
 	for _, m := range p.Cluster.Members {
 		p.observe(p.suspect(m).watch, p.hang(m, hungGrace), p.hang(m, restartGrace), p.hang(m, stuckGrace))
+		p.keepPlaceInLine(m)
 	}
 }
 

@@ -165,8 +165,13 @@ func (l *listener) holderDown(h place.Holder) bool {
 	if h.Operator != "" {
 		return l.operatorDown(h.Operator)
 	}
-	_, lost := l.o.hints.judge.Lost()[h.Machine]
-	return lost || h.Machine != "" && l.o.hints.judge.Down()[l.o.hints.siteOf(h.Machine).RackPlace()]
+	return h.Machine != "" && l.machineDown(h.Machine)
+}
+
+// machineDown reports whether a verdict names a machine, or its rack.
+func (l *listener) machineDown(id fleet.MachineID) bool {
+	_, lost := l.o.hints.judge.Lost()[id]
+	return lost || l.o.hints.judge.Down()[l.o.hints.siteOf(id).RackPlace()]
 }
 
 func (p *peers) unheard(id fleet.OperatorID) time.Duration {

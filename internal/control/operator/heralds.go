@@ -158,8 +158,7 @@ func (h *heralds) tell(ctx context.Context, c *fleet.Cluster) *message.HeirReply
 	if !inEffect || slices.ContainsFunc(c.Members, unheard) {
 		return nil
 	}
-	now := time.Now()
-	word.DownSince = detect.Outage(*c, now, h.o.hints.sighting).Began(now)
+	word.DownSince = detect.BeganByVerdict(*c, time.Now(), h.o.hints.sighting, h.o.listener.machineDown)
 	reply, err := ask(ctx, reconcile.ResendAfter, api.TellHeir, h.o.Agents, word.Agents[c.Will.HeirsMachine()], word)
 	if err != nil {
 		slog.Info("an heir has yet to answer the word", "cluster", c.Spec.Name, "error", err)

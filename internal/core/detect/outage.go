@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"cmp"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -46,4 +47,20 @@ func Outage(c fleet.Cluster, now time.Time, sight Sight) fleet.Span {
 	// Voters of which nothing is known could have served without the others, if they are a majority.
 	common.StartUnknown = common.To.IsZero() && c.Opened != 0 && unheard >= fleet.Majority(len(spans)+len(found))
 	return common
+}
+
+// BeganByVerdict dates an outage that a verdict has only just shown. The reports may still have every voter serving then,
+// so it goes by when the voters that are down were last heard, unless the reports show an earlier start.
+func BeganByVerdict(c fleet.Cluster, now time.Time, sight Sight, down func(fleet.MachineID) bool) time.Time {
+	var fell time.Time
+	for _, m := range c.Members {
+		if m.Role != fleet.Voter || !down(m.Machine) {
+			continue
+		}
+		seen := sight(m.Machine, m.Volume)
+		if heard := now.Add(seen.Outlived - seen.Age); heard.After(fell) {
+			fell = heard
+		}
+	}
+	return Outage(c, now, sight).Began(cmp.Or(fell, now))
 }

@@ -97,6 +97,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [What broke at 2 and 8 GB](decisions/real-sizes.md). The first databases of 2 and 8 GB.
 - [The storm at real sizes, and the full fleet](decisions/the-real-sizes.md). `storm-real` and `harborline`, every run.
 - [Where the time goes in release 0.1](decisions/where-the-time-goes-in-0.1.md). The full fleet and real sizes, phase by phase, beside the hardware's limit.
+- [Where the time goes with wills](decisions/where-the-time-goes-with-wills.md). A run of the full fleet on starved VMs that was not valid, its phases, and what stands in the way.
 - [The full fleet again](decisions/the-full-fleet-again.md). What clients waited for, and how many members one host carries.
 - [A copy must not own the disk](decisions/pacing-repairs.md). Sharing a disk between a copy and tenants' writes.
 - [Filling joiners before they join](decisions/filling-joiners.md). Who is copied first, and from where.

@@ -187,6 +187,17 @@ func (q *Queue) Read(c *Call, bytes int64, now time.Duration) {
 	q.bytes += bytes
 }
 
+// LostItsPlace reports whether a call whose request has just arrived must wait for another turn, by Arrive. The room of a
+// large request that came slowly has gone to others, and to let all such calls go on at once would exceed the bound on bytes.
+func (q *Queue) LostItsPlace(c *Call, bytes int64) bool {
+	if c.stage != trickling || bytes <= Window || q.hasRoom() && q.waiting == 0 {
+		return false
+	}
+	q.release(c)
+	c.Bytes = bytes
+	return true
+}
+
 // End takes a call out of the queue, whatever its stage. Only the first end of a call counts.
 func (q *Queue) End(c *Call, outcome Outcome, now time.Duration) {
 	switch {

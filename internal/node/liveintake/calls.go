@@ -92,10 +92,9 @@ func inTurn(handler grpc.MethodHandler) grpc.MethodHandler {
 			}
 			if t.kind.lasts {
 				t.end(intake.Untimed)
-			} else {
-				t.read(int64(proto.Size(request.(proto.Message))))
+				return nil
 			}
-			return nil
+			return t.readInTurn(ctx, int64(proto.Size(request.(proto.Message))))
 		}, next)
 	}
 }

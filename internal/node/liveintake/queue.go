@@ -133,6 +133,23 @@ func (t *ticket) read(bytes int64) {
 	t.queue.change(func(now time.Duration) { t.queue.rules.Read(&t.Call, bytes, now) })
 }
 
+// readInTurn is read for a call that can still be refused. It waits for another turn if its request came too slowly.
+func (t *ticket) readInTurn(ctx context.Context, bytes int64) error {
+	for {
+		var lost bool
+		t.queue.change(func(now time.Duration) {
+			if lost = t.queue.rules.LostItsPlace(&t.Call, bytes); !lost {
+				t.queue.rules.Read(&t.Call, bytes, now)
+			}
+		})
+		if !lost {
+			return nil
+		} else if err := t.wait(ctx); err != nil {
+			return err
+		}
+	}
+}
+
 func (t *ticket) end(outcome intake.Outcome) {
 	t.queue.change(func(now time.Duration) { t.queue.rules.End(&t.Call, outcome, now) })
 }

@@ -56,7 +56,11 @@ func TestAdoptionsOnPlainHostsOutliveTheLedger(t *testing.T) {
 	_, err = watches.Recv()
 	require.NoError(t, err)
 	require.NoError(t, gateway.Process.Signal(syscall.SIGTERM))
-	_, err = watches.Recv()
+	news, err := watches.Recv()
+	if err == nil { // a copy that has yet to be fed the watch's first revision reports its progress first
+		require.True(t, len(news.GetEvents()) == 0 && !news.GetCreated() && !news.GetCanceled(), "%v", news)
+		_, err = watches.Recv()
+	}
 	require.ErrorContains(t, err, "its gateway is stopping")
 	_ = gateway.Wait()
 	u.serve(gatewayDir)

@@ -60,11 +60,11 @@ func TestTheArchiveHasNoGapThoughEveryMemberWasReplacedWhileTheStoreWasAway(t *t
 		})
 	}
 	bringBack()
+	u.run("restore", "shop", "--to-revision", fmt.Sprint(revision), "--as", "then") // it waits for the operators to fill the gap
 	u.awaitUnbrokenArchive(revision)
 	u.eventually(func(c *assert.CollectT) {
 		require.Empty(c, report[access.Explanation](c, u, "explain", "shop").Record.Retired)
 	})
-	u.run("restore", "shop", "--to-revision", fmt.Sprint(revision), "--as", "then")
 	got, _ := u.contentsNow("then")
 	require.Equal(t, want, got)
 

@@ -57,10 +57,33 @@ func (s *Server) restore(ctx context.Context, req message.RestoreRequest) (none 
 		carryOut = s.restoreInPlace
 	}
 	made, err := carryOut(ctx, req)
+	if fleet.ReasonOf(err) == fleet.Empty && made.Key == "" && s.awaitArchive(ctx, req) {
+		made, err = carryOut(ctx, req)
+	}
 	if made.Key != "" && fleet.ReasonOf(err) != "" { // after any other error it may yet come on record
 		s.discard(ctx, cmp.Or(req.As, req.Cluster), made)
 	}
 	return made, err
+}
+
+// awaitArchive reports whether the store catches up in time with a revision that the running cluster has. One flush
+// is not always enough: the cluster may be between two leaders, or the operators may be filling a gap that a new leader left.
+func (s *Server) awaitArchive(ctx context.Context, req message.RestoreRequest) bool {
+	for end := time.Now().Add(flushTimeout); time.Now().Before(end); {
+		look, err := s.assess(ctx, req.Cluster)
+		if err != nil || req.To.Revision == 0 || look.Record.UID != req.UID || look.Block != nil || look.GuaranteedRevision < req.To.Revision {
+			return false
+		}
+		stored, err := s.listEras(ctx, req.ClusterRef)
+		if err != nil {
+			return false
+		} else if n := len(stored.Eras); n > 0 && stored.Eras[n-1].To.Revision >= req.To.Revision {
+			return true
+		}
+		time.Sleep(time.Second)
+		s.flush(ctx, req.ClusterRef)
+	}
+	return false
 }
 
 // discard deletes the snapshot of a restore that was refused. If that fails, `backups --all` lists it.

@@ -179,20 +179,29 @@ func (r *heirRun) recover(ctx context.Context) error {
 	}
 	r.ends[fleet.StageServing] = time.Since(r.heard)
 	r.a.reached("will: opened")
-	if err := r.bringBack(ctx); err != nil {
-		slog.Info("the other survivor is left to an operator", "volume", r.s.id, "why", err)
+	tried := make(chan struct{})
+	go func() {
+		defer close(tried)
+		if err := r.bringBack(); err != nil {
+			slog.Info("the other survivor is left to an operator", "volume", r.s.id, "why", err)
+		}
+	}()
+	select { // the reply tells the operator that the survivor is back, but it does not wait for a slow disk
+	case <-tried:
+	case <-time.After(heirCheck):
 	}
 	return nil
 }
 
-// bringBack makes each call once, since an operator does the same when it records the recovery.
-func (r *heirRun) bringBack(ctx context.Context) error {
+// bringBack makes each call once, since an operator does the same when it records the recovery. Each call names the state
+// that it changes, so whichever of the two comes second changes nothing.
+func (r *heirRun) bringBack() error {
 	var rejoin *heir.Rejoin
 	r.a.locked(func() { rejoin = r.Rejoin() })
 	if rejoin == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, heirCheck) // the reply to the word waits meanwhile
+	ctx, cancel := context.WithTimeout(r.a.life, rejoinPatience+heir.Patience)
 	defer cancel()
 	rejoined, err := api.RejoinForHeir.Call(ctx, r.a.sharer.client, r.word.Agents[rejoin.Machine], rejoin.Rewrite)
 	if err != nil || !rejoined {

@@ -14,6 +14,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/heir"
+	"requorum/internal/core/intake"
 	"requorum/internal/lab/drill"
 	"requorum/internal/lab/drill/traffic"
 	"requorum/internal/lab/sim"
@@ -268,21 +270,25 @@ func TestAnHeirThatFollowsTheOtherSurvivorActs(t *testing.T) {
 	})
 }
 
-// Nothing reaches the ledger, since the operators never hear the heir's answer while the test waits.
+// Nothing reaches the ledger, since the operators never hear the heir's answer while the test waits. The survivor's
+// return takes longer than that answer waits for it, as it does on a slow disk. The one put must outlast all of that.
 func TestTheOtherSurvivorsClientsWaitForNoOperator(t *testing.T) {
 	play(t, twoZones(fiveVoters), func(s *stage) {
 		r := s.willed("a")
 		other := s.otherSurvivors(r)[0]
 		client, written := s.dial("a", other), make(chan struct{})
 		defer s.keepCalling(client)()
+		defer s.meddle(watchingWills)()
 		s.lose(func(c call) bool {
-			if c.Moment == after && c.Path == api.TellHeir.Path || c.Moment == before && c.effect().kind != "" {
+			if c.Moment == reached && c.Path == "will: rejoined" {
+				time.Sleep(heir.Patience / 3)
+			} else if c.Moment == after && c.Path == api.TellHeir.Path || c.Moment == before && c.effect().kind != "" {
 				await(s, written)
 			}
 			return false
 		})
 		s.kill(sim.Keep, "z0")
-		ctx, cancel := context.WithTimeout(s.ctx, traffic.Timeout)
+		ctx, cancel := context.WithTimeout(s.ctx, intake.StuckAfter) // for which a member holds a call
 		defer cancel()
 		_, err := client.Put(ctx, "k", "v")
 		opened := s.record("a").Opened

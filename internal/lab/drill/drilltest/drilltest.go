@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -116,7 +117,27 @@ func Run(t testing.TB, sc drill.Scenario, o drill.Options) *report.Report {
 	var text strings.Builder
 	r.Text(&text)
 	t.Log(text.String())
+	if len(r.Failures()) > 0 && o.Dir != "" {
+		t.Log("the operators' last words about the clusters:\n" + lastConclusions(o.Dir))
+	}
 	return r
+}
+
+// lastConclusions says what the operators were waiting for, to a reader who has the test's output and not the fleet's logs.
+func lastConclusions(dir string) string {
+	const most = 25
+	var lines []string
+	logs, _ := filepath.Glob(filepath.Join(dir, "logs", "operator-*.log")) // the pattern is valid
+	for _, log := range logs {
+		text, _ := os.ReadFile(log) // one that can't be read adds nothing
+		for line := range strings.Lines(string(text)) {
+			if strings.Contains(line, " cluster=") {
+				lines = append(lines, line)
+			}
+		}
+	}
+	slices.Sort(lines) // each begins with its time
+	return strings.Join(lines[max(0, len(lines)-most):], "")
 }
 
 // Pass runs a scenario on Requorum, and requires that every check passes.

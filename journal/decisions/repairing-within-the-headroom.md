@@ -31,6 +31,8 @@ A new member needs the turn on its own machine and on those of its cluster's vot
 
 The seeded simulation found a deadlock in the first version, in two of 600 seeds. An empty joiner had started and so held the turn. It waited for a sibling that had the data, and that one waited for the turn. Joiners that have data now go first.
 
+That mended one case and not its kind. A fleet test later found a lone voter that had waited two minutes for its second, and would have waited fifteen. Its learner's machine had died, so the learner had to start again elsewhere. A joiner that was running held the turn, and waited for the learner's place. A joiner that runs now holds no turn while its cluster has a learner or a moved voter, and a lone voter's learner never waits. The rule to keep is that whoever holds a turn must depend on nobody who waits for one. The fault needs a busy host and a second death in the middle of a repair, and the seeds had not met it.
+
 ## Overload in the simulation
 
 `-blow overload` runs the usual mix of faults, and also starves members for up to 40 s and makes clients' calls fail. In most of its runs the machines stay busy after the faults have stopped, and the cluster must still reach its full size. It is a mix of its own because one more draw in the usual one would move the recorded seeds of several hundred weakened rules.

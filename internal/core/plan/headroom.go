@@ -16,7 +16,8 @@ import (
 func (p *planner) waitForHeadroom(m fleet.Member) (waiting bool) {
 	s := p.Volumes[m.Volume]
 	arrives := s.placed() && !s.Agent.Running && (m.Role == fleet.Joining || m.Machine != s.Where.Machine)
-	if len(p.Line) == 0 || !arrives || p.Cluster.Phase != fleet.Open || p.quorum() == nil || m.Volume == p.secondCopy() {
+	second := m.Volume == p.secondCopy() || m.Role == fleet.Learner && len(votersOf(p.Cluster)) == 1
+	if len(p.Line) == 0 || !arrives || p.Cluster.Phase != fleet.Open || p.quorum() == nil || second {
 		return false
 	}
 	turn := p.Line.TurnOf(m.Volume, machinesFor(&p.Cluster, m, s.Where.Machine, func(v fleet.Member) bool { return !p.Machines[v.Machine].Silent }))
@@ -62,13 +63,19 @@ func Newcomers(c *fleet.Cluster, find func(fleet.VolumeID) fleet.MachineID, sigh
 		commit = max(commit, sight(m.Machine, m.Volume).Floor.Commit.Index)
 	}
 	alone := !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Role == fleet.Learner }) && survey.Voters == 1
+	// A joiner that runs may be waiting for the learner's place, or for a voter to be back. If it kept the turn meanwhile,
+	// it would wait for a member that waits for it.
+	unsettled := slices.ContainsFunc(c.Members, func(m fleet.Member) bool {
+		return m.Role == fleet.Learner || m.Role == fleet.Voter && m.Machine != find(m.Volume)
+	})
 	var warm []headroom.Newcomer
 	for _, m := range c.Members {
 		at := find(m.Volume)
 		seen := sight(at, m.Volume)
 		// A learner that has caught up may stay one for long, and a voter that restarts in place adds nothing.
 		settled := m.Role == fleet.Learner && seen.Floor.Commit.Index+catchUpSlack >= commit || m.Role == fleet.Voter && (seen.Serving || m.Machine == at)
-		if settled || m.Evict != nil || !seen.Known || seen.Volume == "" || seen.Fault != "" {
+		queued := m.Role == fleet.Joining && seen.Running && unsettled
+		if settled || queued || m.Evict != nil || !seen.Known || seen.Volume == "" || seen.Fault != "" {
 			continue
 		}
 		all = append(all, headroom.Newcomer{

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/headroom"
 	"requorum/internal/core/message"
@@ -66,4 +67,43 @@ func TestAWaitForHeadroomOutlastsAMissedLookAndALostTurn(t *testing.T) {
 	require.Empty(t, s.next())
 	s.Line[machineID(3)] = place
 	require.Equal(t, []string{"run c.3 on m3"}, s.after(5*time.Second))
+}
+
+// move puts a member's volume on another machine, where it has yet to start.
+func (s *scene) move(n, to int) {
+	s.Machines[machineID(to)] = s.Machines[machineID(n)]
+	s.machine(to, func(m *Machine) { m.ID = machineID(to) })
+	s.see(n, func(v *Seen) { v.Member, v.Agent.Running, v.Where.Machine = nil, false, machineID(to) })
+}
+
+func TestALoneVotersLearnerNeverWaitsForHeadroom(t *testing.T) {
+	s := healthy(1)
+	s.Cluster.Spec.Members, s.Line = 3, headroom.Line{}
+	s.add(fleet.Learner)
+	s.move(2, 9)
+	s.Line.Note(machineID(1), "neighbour", headroom.Failing)
+	require.Contains(t, s.next(), "run c.2 on m9")
+}
+
+func TestAJoinerKeepsNoTurnFromAMemberThatItWaitsFor(t *testing.T) {
+	for _, role := range []fleet.Role{fleet.Learner, fleet.Voter} {
+		s := healthy(2)
+		s.add(role)
+		s.add(fleet.Joining).Former = 1
+		s.move(3, 9)
+		sight := func(_ fleet.MachineID, v fleet.VolumeID) detect.Sighting {
+			hint := message.VolumeHint{Volume: v, Running: v != vol(3), Serving: v == vol(1) || v == vol(2)}
+			if m := s.Cluster.Member(v); m != nil {
+				hint.Member = m.ID
+			}
+			if hint.Serving {
+				hint.Floor.Commit.Index = 10 * catchUpSlack
+			}
+			return detect.Sighting{Known: true, VolumeHint: hint}
+		}
+		line := headroom.Line{}
+		line.Note(machineID(1), "neighbour", headroom.Busy)
+		line.Admit(Newcomers(&s.Cluster, func(v fleet.VolumeID) fleet.MachineID { return s.Volumes[v].Where.Machine }, sight))
+		require.Equal(t, vol(3), line[machineID(1)].Turn, role)
+	}
 }

@@ -28,8 +28,10 @@ import (
 
 // machine stands for an agent.
 type machine struct {
-	away atomic.Bool
-	slow atomic.Bool
+	// takes is how long each call does.
+	takes atomic.Int64
+	away  atomic.Bool
+	slow  atomic.Bool
 	// A deaf machine shows its floor, and takes no other, as when its disk is full.
 	deaf  atomic.Bool
 	mu    sync.Mutex
@@ -40,6 +42,7 @@ func (h *machine) raise(_ context.Context, history fleet.LedgerHistory) (fleet.L
 	if h.away.Load() {
 		return fleet.LedgerFloor{}, fleet.Refuse(fleet.Busy, "it is away")
 	}
+	time.Sleep(time.Duration(h.takes.Load()))
 	if h.slow.Load() {
 		time.Sleep(100 * time.Millisecond)
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -50,8 +52,42 @@ func (s *Store) withoutDown(replies place.Replies) place.Replies {
 	return replies
 }
 
-// ReplaceDownLeader has another replica elected if the leader is down. Every recovery waits for that, and Raft's own time-out is longer than they take.
-func (s *Store) ReplaceDownLeader(ctx context.Context) {
+// rival is another replica that has asked for a vote or a pre-vote. standsIn is the term of a vote, and zero for a pre-vote.
+type rival struct {
+	detect.Candidate
+	standsIn fleet.Term
+}
+
+// rivalWatch is a Raft node that keeps the last rival, until a leader is heard.
+type rivalWatch struct {
+	raft.Node
+	last *atomic.Pointer[rival]
+}
+
+func (w rivalWatch) Step(ctx context.Context, m *raftpb.Message) error {
+	switch kind := m.GetType(); kind {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		r := &rival{Candidate: detect.Candidate{ID: fleet.MemberID(m.GetFrom()), Last: fleet.Position{Term: fleet.Term(m.GetLogTerm()), Index: fleet.Index(m.GetIndex())}}}
+		if kind == raftpb.MsgVote {
+			r.standsIn = fleet.Term(m.GetTerm())
+		}
+		w.last.Store(r)
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		w.last.Store(nil)
+	}
+	return w.Node.Step(ctx, m)
+}
+
+func candidateOf(server *etcdserver.EtcdServer) detect.Candidate {
+	log := etcdhooks.MemoryLog(server)
+	index, _ := log.LastIndex() // it never fails
+	term, _ := log.Term(index)  // zero only makes this replica give way
+	return detect.Candidate{ID: fleet.MemberID(server.MemberID()), Last: fleet.Position{Term: fleet.Term(term), Index: fleet.Index(index)}}
+}
+
+// ReplaceLeader has another replica elected if the leader's operator is gone. Every recovery waits for that, and Raft's own
+// time-out is longer than they take. It asks only for pre-votes, so the leader stays unless most replicas find it gone.
+func (s *Store) ReplaceLeader(ctx context.Context, gone func(fleet.OperatorID) bool) {
 	server, err := s.replica.serving()
 	if err != nil || !s.verdicts.electing.TryLock() {
 		return
@@ -64,11 +100,12 @@ func (s *Store) ReplaceDownLeader(ctx context.Context) {
 	for wait := time.Duration(0); pause(ctx, wait); wait = max(detect.SuccessionEvery, time.Since(began)/16) {
 		var left []uint64
 		for name := range s.replica.peers {
-			if seat := s.replica.seatOf(server, name); seat.ID != 0 && !seat.Learner && !s.isDown(place.Holder{Operator: name}) {
+			if seat := s.replica.seatOf(server, name); seat.ID != 0 && !seat.Learner && !gone(name) {
 				left = append(left, uint64(seat.ID))
 			}
 		}
 		slices.Sort(left)
+		other := cmp.Or(s.replica.rival.Swap(nil), new(rival))
 		status := node.Status()
 		rank, term := slices.Index(left, status.ID), fleet.Term(status.GetTerm())
 		if rank < 0 || slices.Contains(left, status.Lead) || len(left) < fleet.Majority(s.Voters()) {
@@ -78,7 +115,10 @@ func (s *Store) ReplaceDownLeader(ctx context.Context) {
 			succession = detect.NewSuccession(rank, term)
 		}
 		// These are only short cuts, so their errors don't matter.
-		advice := succession.Next(detect.Race{Since: time.Since(began), Term: term, Follows: status.Lead != raft.None})
+		advice := succession.Next(detect.Race{
+			Since: time.Since(began), Term: term, Follows: status.Lead != raft.None,
+			Self: candidateOf(server), Rival: other.Candidate, Split: status.RaftState == raft.StateCandidate && other.standsIn == term,
+		})
 		if advice.Forget {
 			_ = node.Step(ctx, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: new(status.ID), To: new(status.ID), Term: new(status.GetTerm())})
 		}

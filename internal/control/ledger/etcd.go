@@ -110,6 +110,8 @@ func (r *replica) startEtcd(dataDir string, db *sums.Guard) (*etcdserver.EtcdSer
 		return nil, err
 	}
 	etcdhooks.GuardLoneReads(server)
+	node := etcdhooks.RaftNode(server)
+	*node = rivalWatch{*node, &r.rival}
 	etcdhooks.ReplaceableRaft(server) // so that no snapshot overtakes a change of membership
 	etcdhooks.RedirectPeers(server, rpc.DialForRaft, rpc.DialForSnapshot, func(address string) string { return rpc.MovesOf(creds).Follow(address) })
 	etcdhooks.EndCallsAtStop(server) // a takeover waits for the stop

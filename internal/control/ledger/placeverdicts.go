@@ -2,12 +2,9 @@ package ledger
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -133,75 +130,6 @@ func (c *cache) applyVerdicts(events []*mvccpb.Event, changed map[fleet.ClusterN
 
 // judgeTogether is how many records it takes to repay the waking of a core.
 const judgeTogether = 256
-
-// GiveVerdict puts in effect every will that covers the loss of those places, and returns once the cache has applied that.
-// It writes nothing if there is no such will, or if the fleet is paused.
-func (s *Store) GiveVerdict(ctx context.Context, down []string) (written bool, _ error) {
-	if err := errors.Join(s.corroborate(ctx), s.awaitEnoughPlaces(ctx)); err != nil {
-		return false, err
-	}
-	for range maxSwaps {
-		txn, err := s.cache.verdictWrite(fleet.PlaceVerdict{At: time.Now(), Down: down})
-		if txn == nil {
-			return false, err
-		}
-		// It shares no batch with a swap, whose comparison would not see it.
-		reply, _, err := s.write(ctx, txn)
-		if err != nil {
-			return false, err
-		}
-		err = s.cache.until(ctx, func() bool { return s.cache.revision >= reply.Header.Revision })
-		if reply.Succeeded || err != nil {
-			return reply.Succeeded, err
-		}
-	}
-	return false, fmt.Errorf("the ledger's %s changed under %d attempts to add one", verdictsKey, maxSwaps)
-}
-
-// verdictWrite returns the transaction that adds a verdict, or nil if none is needed.
-func (c *cache) verdictWrite(v fleet.PlaceVerdict) (*pb.TxnRequest, error) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if c.settings.Pause.Active(v.At) || !c.anyInvokedBy(v) {
-		return nil, nil
-	}
-	kept := slices.Clone(c.verdicts)
-	if len(kept) >= pruneAt {
-		kept = c.inUse(kept)
-	}
-	value, err := encode(append(kept, v), "")
-	if err != nil {
-		return nil, err
-	}
-	return &pb.TxnRequest{
-		Compare: []*pb.Compare{isAt(verdictsKey, c.verdicts.version()), isAt(settingsKey, c.settingsAt)},
-		Success: []*pb.RequestOp{putOp(verdictsKey, value)},
-	}, nil
-}
-
-func (c *cache) anyInvokedBy(v fleet.PlaceVerdict) bool {
-	for r := range c.eachLatest {
-		if v.Invokes(&r.Cluster) {
-			return true
-		}
-	}
-	return false
-}
-
-// pruneAt is how many verdicts there are before the next write drops some. That takes a pass over every record.
-const pruneAt = 8
-
-// inUse drops each verdict that is no record's version. A record that it changed has been written since, and one that
-// it left alone it always will.
-func (c *cache) inUse(all placeVerdicts) placeVerdicts {
-	versions := map[Version]bool{}
-	for r := range c.eachLatest {
-		if r.Will.At(fleet.WillInEffect) {
-			versions[r.Version] = true
-		}
-	}
-	return slices.DeleteFunc(all, func(v fleet.PlaceVerdict) bool { return !versions[Version(v.Number)] })
-}
 
 // swapRecord writes a record, unless a write or a verdict has changed it since r.Version.
 func (s *Store) swapRecord(ctx context.Context, r Record, also *pb.TxnRequest) (Version, error) {

@@ -147,7 +147,7 @@ func TestAPausedFleetGetsNoVerdict(t *testing.T) {
 	bubble.Parallel(t, func(t *testing.T) {
 		b := newWillsBed(t)
 		b.putWilled("a", "z0")
-		txn, err := b.stores[1].cache.verdictWrite(fleet.PlaceVerdict{At: time.Now(), Down: []string{"zone/z0"}})
+		txn, err := b.stores[1].cache.verdictWrite(nil, fleet.PlaceVerdict{At: time.Now(), Down: []string{"zone/z0"}})
 		require.NoError(t, err)
 		_, err = b.stores[0].CarryOnSettings(t.Context(), b.draw(), pauseFleet)
 		require.NoError(t, err)
@@ -204,7 +204,7 @@ func BenchmarkAVerdict(b *testing.B) {
 			c.records[r.Spec.Name] = &r
 		}
 		b.StartTimer()
-		txn, err := c.verdictWrite(fleet.PlaceVerdict{At: time.Now(), Down: []string{"zone/z0"}})
+		txn, err := c.verdictWrite(nil, fleet.PlaceVerdict{At: time.Now(), Down: []string{"zone/z0"}})
 		require.NoError(b, err)
 		kv := &mvccpb.KeyValue{Key: []byte(verdictsKey), Value: txn.Success[0].GetRequestPut().Value, ModRevision: 2}
 		require.NoError(b, c.apply(b.Context(), nil, []*mvccpb.Event{{Kv: kv}}, 2))

@@ -57,6 +57,8 @@ type replica struct {
 	confirm func(ctx context.Context, server *etcdserver.EtcdServer, open func())
 	// open is the run of etcd that may, since it is known to be no old copy. started is the one that may keep the platform's rows.
 	open, started atomic.Pointer[etcdserver.EtcdServer]
+	// rival is the last replica that has stood for election against this one.
+	rival atomic.Pointer[rival]
 	// waits is set while it lacks places.
 	waits atomic.Pointer[Wait]
 	// places is the last view that it had with no change of the set under way.

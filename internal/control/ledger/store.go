@@ -108,12 +108,13 @@ type Store struct {
 	// onRecord is the last run of etcd whose start is in the ledger. Only that one may write.
 	onRecord atomic.Pointer[etcdserver.EtcdServer]
 
-	zones      fleet.OperatorZones
-	suspects   suspects
-	verdicts   verdicts
-	surveyor   restate.Surveyor
-	lease      time.Duration
-	rebuilding sync.Mutex
+	zones         fleet.OperatorZones
+	suspects      suspects
+	verdicts      verdicts
+	verdictWriter verdictWriter
+	surveyor      restate.Surveyor
+	lease         time.Duration
+	rebuilding    sync.Mutex
 }
 
 // Start runs this operator's replica until ctx ends or Close is called. It does not wait for a quorum.

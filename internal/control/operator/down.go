@@ -27,11 +27,18 @@ type listener struct {
 	silent atomic.Pointer[[]string]
 	fell   atomic.Pointer[time.Time]
 	lostAt atomic.Pointer[time.Time]
+	// doubted has the places that last came into doubt.
+	doubted atomic.Pointer[doubt]
 	// wantsBeat is when the judge is next worth asking, as the time since the hints began.
 	wantsBeat atomic.Int64
 	// These wake the loops that would otherwise learn of a finding or a verdict at their next turn.
 	found, sweep, recount chan struct{}
 	teller                *word.Teller
+}
+
+type doubt struct {
+	places detect.Down
+	since  time.Time
 }
 
 func newListener(o *Operator) *listener {
@@ -41,6 +48,7 @@ func newListener(o *Operator) *listener {
 	}}
 	l.silent.Store(new([]string))
 	l.fell.Store(new(time.Time))
+	l.doubted.Store(new(doubt))
 	l.lostAt.Store(new(time.Time))
 	return l
 }
@@ -73,6 +81,8 @@ func (l *listener) run(ctx context.Context) {
 		}
 		if falling := h.judge.Falling(); falling != nil {
 			threads.Hurry()
+			l.doubted.Store(&doubt{falling, now})
+			notify(l.recount)
 			go l.spread(ctx, tidings{news: falling, down: falling, early: true, others: l.o.peers.prompt()})
 		}
 		l.agree(ctx, now)
@@ -160,7 +170,14 @@ func (l *listener) operatorDown(id fleet.OperatorID) bool {
 	})
 }
 
-// holderDown is the same for anything that holds the ledger's floor.
+// operatorInDoubt reports whether another operator is down, or is about to be.
+func (l *listener) operatorInDoubt(id fleet.OperatorID) bool {
+	d := l.doubted.Load()
+	absence := detect.Absence{Zone: fleet.Zone(l.o.Zones[id]), Unheard: l.o.peers.unheard(id), SinceVerdict: time.Since(d.since)}
+	return id != l.o.id && d.places.MayTake(absence) || l.operatorDown(id)
+}
+
+// holderDown is operatorDown for anything that holds the ledger's floor.
 func (l *listener) holderDown(h place.Holder) bool {
 	if h.Operator != "" {
 		return l.operatorDown(h.Operator)
@@ -180,11 +197,14 @@ func (p *peers) unheard(id fleet.OperatorID) time.Duration {
 	return p.answered[id].unheard()
 }
 
-// dropFallen takes their shares from the operators that fell with a place, and the ledger's lead too.
+// dropFallen takes their shares from the operators that fell with a place. It takes the ledger's lead while they are only
+// in doubt, so that the election is over when the verdict has to be written.
 func (p *peers) dropFallen(ctx context.Context) {
 	for id := range p.o.Peers {
+		if p.o.listener.operatorInDoubt(id) {
+			go p.o.store.ReplaceLeader(ctx, p.o.listener.operatorInDoubt)
+		}
 		if p.o.listener.operatorDown(id) {
-			go p.o.store.ReplaceDownLeader(ctx)
 			p.mu.Lock()
 			delete(p.pulses, id)
 			p.mu.Unlock()

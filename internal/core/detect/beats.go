@@ -74,6 +74,8 @@ func (b *beater) noteLateness(now time.Time) {
 // headcount counts some beaters: those that have lately been heard, those that are on time, and those that have lately faltered.
 type headcount struct{ living, onTime, faltering int }
 
+func (t headcount) mostlySilent() bool { return 3*t.onTime < t.living }
+
 func countHeads(beaters []*beater, now time.Time) (t headcount) {
 	for _, b := range beaters {
 		age := now.Sub(b.heard)
@@ -190,8 +192,14 @@ func (b *beats) advance(now time.Time) (step time.Duration) {
 	step = min(now.Sub(b.counted), longestStep)
 	b.counted = now
 	all, reportsLag := countHeads(b.all, now), b.reportsLag(now)
+	var zone headcount // each comes before its racks
 	for _, p := range b.places {
 		own := countHeads(p.beaters, now)
+		if p.place.Level() == fleet.ZoneLevel {
+			zone = own
+		} else if zone.mostlySilent() && all.onTime-zone.onTime >= smallestZone {
+			own = zone // the rest of it is no sign that the judge is hard of hearing
+		}
 		switch others, onTime := all.living-own.living, all.onTime-own.onTime; {
 		case p.found: // the recoveries that follow make the judge hard of hearing
 			p.lasted += step

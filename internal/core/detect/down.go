@@ -159,6 +159,12 @@ func (d Down) Took(a Absence) bool {
 	return !a.Agrees && a.Unheard-a.SinceVerdict >= overdue && (a.Zone == "" || d.Touches(a.Zone))
 }
 
+// MayTake is Took for places that are only in doubt, with SinceVerdict counted from that. The operator has then gone
+// unheard for a little less than they have. It is enough to begin an election in the ledger, which takes a majority anyway.
+func (d Down) MayTake(a Absence) bool {
+	return len(d) > 0 && a.SinceVerdict < Beat && a.Unheard >= punctual && (a.Zone == "" || d.Touches(a.Zone))
+}
+
 // Touches reports whether any of the racks is in a zone.
 func (d Down) Touches(zone fleet.Zone) bool {
 	for place := range d {

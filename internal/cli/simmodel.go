@@ -61,6 +61,8 @@ func modelCommand(g *globals) *cobra.Command {
 	f.Uint64Var(&o.Seed, "seed", 1, "draws the placement and the scheduler's delays")
 	f.DurationVar(&o.Steady, "steady", 20*time.Second, "how long to measure the healthy fleet")
 	f.DurationVar(&o.Patience, "patience", 3*time.Minute, "how long to wait for the start, and for the recovery")
+	f.DurationVar(&o.RoundTrip, "round-trip", 0, "how much longer each call between an operator and a machine takes")
+	f.DurationVar(&o.Ragged, "ragged", 0, "the time over which the zone's racks die, one by one")
 	f.StringArrayVar(&o.OperatorFlags, "operator-flag", nil, "a `FLAG` to pass to each operator")
 	f.StringVar(&o.OperatorCPUs, "operator-cpus", "", "the processors that the operators share, as a `LIST` for taskset")
 	f.StringVar(&o.Profiles, "profiles", "", "a `DIR` for Go's profiles of the operators, at rest and in the recovery")

@@ -133,7 +133,7 @@ func auditCommand(g *globals) *cobra.Command {
 						fmt.Fprintf(w, "%s, generation %d: not checked, since its evidence was lost with the ledger\n", f.Cluster, f.Generation)
 					}
 					if f.Kind == review.Contested {
-						fmt.Fprintf(w, "%s, generation %d: not checked, since its heir never reported, and the operators went by its sealed copies\n", f.Cluster, f.Generation)
+						fmt.Fprintf(w, "%s, generation %d: not checked, since it was reserved for an heir, and no copy that was read shows that it began\n", f.Cluster, f.Generation)
 					}
 				}
 				for _, f := range wrong {

@@ -193,6 +193,19 @@ func (s *Store) Put(ctx context.Context, r Record, cert *fleet.Certificate) (Rec
 	return s.put(ctx, r, cert, new(pb.TxnRequest))
 }
 
+// PutWithFound is Put, and also stores an heir's certificate of an earlier generation, unless that is nil or the ledger has it.
+func (s *Store) PutWithFound(ctx context.Context, r Record, cert, found *fleet.Certificate) (Record, error) {
+	also := new(pb.TxnRequest)
+	if found != nil {
+		value, err := encode(*found, "")
+		if err != nil {
+			return Record{}, err
+		}
+		also.Success = append(also.Success, putIfAt(certificateKey(r.Spec.Name, found.Generation), 0, value))
+	}
+	return s.put(ctx, r, cert, also)
+}
+
 // put is Put, with more in the same transaction.
 func (s *Store) put(ctx context.Context, r Record, cert *fleet.Certificate, also *pb.TxnRequest) (Record, error) {
 	name := r.Spec.Name

@@ -12,6 +12,20 @@ import (
 	"requorum/internal/lab/bubble"
 )
 
+func TestAnHeirsCertificateIsStoredWithALaterOneAndNeverReplaced(t *testing.T) {
+	bubble.Parallel(t, func(t *testing.T) {
+		b, ctx := running(t, 1), t.Context()
+		s := b.stores[0]
+		r, err := s.PutWithFound(ctx, b.put(0, "shop"), &fleet.Certificate{Generation: 3}, &fleet.Certificate{Generation: 2, Why: "found"})
+		require.NoError(t, err)
+		_, err = s.PutWithFound(ctx, r, nil, &fleet.Certificate{Generation: 2, Why: "found again"})
+		require.NoError(t, err)
+		all, err := s.Certificates(ctx, "shop")
+		require.NoError(t, err)
+		require.Equal(t, []fleet.Certificate{{Generation: 2, Why: "found"}, {Generation: 3}}, all)
+	})
+}
+
 func TestARecordIsSwappedWithItsCertificateAndOverride(t *testing.T) {
 	bubble.Parallel(t, testARecordIsSwappedWithItsCertificateAndOverride)
 }

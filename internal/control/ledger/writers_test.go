@@ -34,8 +34,9 @@ func TestOnlyTheReconcilerAndPeoplesOrdersWriteARecord(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, map[string][]string{
-		"Put":   {"control/admin/admintest/admintest.go", "control/operator/perform.go"},
-		"Carry": {"control/admin/apply.go", "control/admin/ticket.go"},
+		"Put":          {"control/admin/admintest/admintest.go"},
+		"PutWithFound": {"control/operator/perform.go"},
+		"Carry":        {"control/admin/apply.go", "control/admin/ticket.go"},
 	}, writers)
 }
 
@@ -43,7 +44,7 @@ func TestOnlyTheReconcilerAndPeoplesOrdersWriteARecord(t *testing.T) {
 // them by their names and numbers of arguments. The backup store's Put has four, and an rpc's Carry is not called itself.
 func recordWrite(node ast.Node) string {
 	if call, isCall := node.(*ast.CallExpr); isCall {
-		if method, isMethod := call.Fun.(*ast.SelectorExpr); isMethod && len(call.Args) == map[string]int{"Put": 3, "Carry": 4}[method.Sel.Name] && len(call.Args) > 0 {
+		if method, isMethod := call.Fun.(*ast.SelectorExpr); isMethod && len(call.Args) == map[string]int{"Put": 3, "PutWithFound": 4, "Carry": 4}[method.Sel.Name] && len(call.Args) > 0 {
 			return method.Sel.Name
 		}
 	}

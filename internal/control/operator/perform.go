@@ -84,7 +84,7 @@ func (w *worker) callStore(ctx context.Context, effect reconcile.Effect) bool {
 		}
 		e.Limit = ledgerTimeout
 		start(ctx, w, e.Call, func(ctx context.Context) (*reconcile.Record, error) {
-			r, err := o.store.Put(ctx, toLedger(e.Next), e.Certificate)
+			r, err := o.store.PutWithFound(ctx, toLedger(e.Next), e.Certificate, e.Found)
 			return fromLedger(&r), err
 		})
 	case reconcile.Forget:

@@ -27,8 +27,8 @@ type Finding struct {
 // nothing is left to judge.
 const Lost = "lost"
 
-// Contested is the kind of a generation that a will reserved, and whose heir gave no account of it in time. The operators
-// then went by what its sealed copies showed, and the next generation's certificate has that evidence.
+// Contested is the kind of a generation that a will reserved, and of which no log was found. Its heir never began it, or
+// the heir's volume and both standbys are out of reach. No later generation keeps any of its writes.
 const Contested = "contested"
 
 // Audit reaches each certificate's verdict again, and checks that the certificates join up.
@@ -112,7 +112,7 @@ func checkLineage(record fleet.Cluster, previous, c fleet.Certificate) string {
 		return fmt.Sprintf("the record before it is of generation %d", previous.Generation)
 	case c.Case.Opened != 0 && c.Case.Closing != follows:
 		return fmt.Sprintf("its volumes were sealed for generation %d, not for the one before it", c.Case.Closing)
-	case c.Case.Earlier != nil && previous.Generation != 0 && !c.Case.Lapsed.Has(previous.Generation) && !same(*c.Case.Earlier, previous.Origin):
+	case c.Case.Earlier != nil && previous.Generation != 0 && !c.Case.Lapsed.Has(previous.Generation) && !quotes(*c.Case.Earlier, previous):
 		return fmt.Sprintf("it misquotes the record of generation %d", previous.Generation)
 	}
 	return ""
@@ -160,6 +160,12 @@ func checkDecision(c fleet.Certificate) string {
 		return fmt.Sprintf("it moves the revision to %d, and its evidence calls for %d", took.MinRevision, proved.MinRevision)
 	}
 	return ""
+}
+
+// quotes reports whether an origin is a certificate's. Of an heir's that was contested, the record has only the source.
+func quotes(o fleet.Origin, c fleet.Certificate) bool {
+	seated := c.Case.Base != "" && o.Log.Last.Index == 0 && o.Source == c.Origin.Source && o.After == c.Origin.After
+	return seated || same(o, c.Origin)
 }
 
 // same compares values as the ledger stores them, so that nil and empty slices are alike.

@@ -47,6 +47,7 @@ func Outages(h api.History) []Outage {
 		}
 		return &outages[len(outages)-1]
 	}
+	var afterHeir bool
 	for _, c := range h.Certificates {
 		if c.Case.Opened == 0 {
 			continue
@@ -56,6 +57,11 @@ func Outages(h api.History) []Outage {
 			undated := c.DownSince.IsZero() && c.Override != nil && !c.Override.Restore
 			o.DownAt, o.StartUnknown = cmp.Or(c.DownSince, c.At), c.StartUnknown || undated
 		}
+		// A contest dates the heir's opening only when it finds that, and the next outage may have begun earlier. No time counts twice.
+		if n := len(outages); n > 1 && o.DownAt.Before(outages[n-2].UpAt) && afterHeir {
+			o.DownAt = outages[n-2].UpAt
+		}
+		afterHeir = c.Case.Base != ""
 		if record.Lapsed.Has(c.Generation) {
 			continue
 		}

@@ -93,6 +93,27 @@ func TestAuditExpectsNoCertificateOfAContestedWill(t *testing.T) {
 	require.Contains(t, Audit(h)[2].Problem, "is of generation 2")
 }
 
+func TestAnHeirsCertificateThatWasFoundLaterIsJudgedAndReported(t *testing.T) {
+	h, at := history(t), func(second int64) time.Time { return time.Unix(1e9+second, 0) }
+	certify := func(g fleet.Generation, c fleet.Case) {
+		cert := fleet.Certificate{Generation: g, Case: c, Origin: *evidence.Judge(c).Origin, DownSince: at(0)}
+		h.Certificates, h.Record.Generation = append(h.Certificates, cert), g
+		h.Record.Openings = append(h.Record.Openings, fleet.OpenedAt{Generation: g, At: at(int64(g))})
+	}
+	heirs := caseOf(2, 10, 12, 0)
+	heirs.Base = evidence.Judge(heirs).Origin.Source
+	h.Certificates, h.Record.Openings = h.Certificates[:2], nil
+	certify(3, heirs)
+	certify(4, caseOf(3, 10, 12, 0))
+	require.Equal(t, []Finding{{"a", 3, "recovery", ""}, {"a", 4, "recovery", ""}}, Audit(h)[2:])
+	outages := Outages(h)[1:]
+	require.Equal(t, []float64{3, 1}, []float64{outages[0].Seconds, outages[1].Seconds}, "no time counts twice")
+
+	found := h.Certificates[2]
+	require.True(t, quotes(fleet.Origin{Source: found.Origin.Source, After: found.Origin.After}, found), "a contest records no more of it")
+	require.False(t, quotes(fleet.Origin{Source: "another", After: found.Origin.After}, found))
+}
+
 func TestAuditKnowsARebuildByTheFirstReleaseFromItsTime(t *testing.T) {
 	h, rebuilt := history(t), noon.Add(time.Minute)
 	h.Record.Openings, h.Certificates[2].At = nil, noon.Add(time.Hour)

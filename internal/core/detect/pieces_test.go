@@ -33,7 +33,9 @@ func TestAZoneWhoseRacksWereLastHeardApartFallsInOnePiece(t *testing.T) {
 // On a starved site a few beaters are always late. The rest of a dead zone must not count among them.
 func TestADeadZonesRacksDoNotWaitForOneThatLingers(t *testing.T) {
 	f := newBeating(3, 8, 3)
-	f.stopped = func(name string) bool { return named("z0", "z1r0m0", "z1r1m0", "z2r0m0", "z2r1m0")(name) && name != "z0r7m0" }
+	f.stopped = func(name string) bool {
+		return named("z0", "z1r0m0", "z1r1m0", "z2r0m0", "z2r1m0")(name) && name != "z0r7m0"
+	}
 	f.pass(fleet.DefaultSuspectAfter - BeatEvery)
 	for range 2 * BeatEvery / time.Millisecond {
 		f.pass(time.Millisecond)

@@ -119,7 +119,7 @@ type State struct {
 	// Will reserves the next generation for one survivor (rule 23).
 	Will *Will `json:"will,omitzero"`
 	// Contested are the generations that wills reserved, and that were closed before any heir's certificate was recorded.
-	// They have none. The slice is replaced, never changed.
+	// One leaves the list when that is found in a log of its own. The slice is replaced, never changed.
 	Contested []Generation `json:"contested,omitzero"`
 	// Verified are the members whose hashes were last found equal, and that had read and checked all of their rows.
 	Verified []MemberID `json:"verified,omitempty"`

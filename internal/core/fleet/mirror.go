@@ -157,6 +157,8 @@ type MirrorTestimony struct {
 	Served bool `json:"served,omitzero"`
 	// Unused says that it is a standby which is intact, and has taken no save. Fault is then Empty.
 	Unused bool `json:"unused,omitzero"`
+	// Certificate is that of its generation, if an heir began that (rule 23). It goes into no other certificate.
+	Certificate *Certificate `json:"certificate,omitzero"`
 	// Ending is added by an operator whose planner asked for it.
 	Ending *Ending `json:"-"`
 }

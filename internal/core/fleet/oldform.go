@@ -65,7 +65,7 @@ func witnessesInOldForm(witnesses []Witness) []Witness {
 
 // OldForm leaves out what no verdict may rest on until the version is raised.
 func (t Testimony) OldForm() Testimony {
-	t.LogOnly = nil
+	t.LogOnly, t.Certificate = nil, nil
 	return t
 }
 
@@ -74,7 +74,7 @@ func (c Certificate) oldForm() Certificate {
 	for i, m := range c.Case.Mirrors {
 		if m.Testimony != nil {
 			c.Case.Mirrors[i].Testimony = new(*m.Testimony)
-			c.Case.Mirrors[i].Testimony.Unused = false
+			c.Case.Mirrors[i].Testimony.Unused, c.Case.Mirrors[i].Testimony.Certificate = false, nil
 		}
 	}
 	c.Case.Witnesses, c.Case.Older, c.Case.Kept = witnessesInOldForm(c.Case.Witnesses), witnessesInOldForm(c.Case.Older), witnessesInOldForm(c.Case.Kept)

@@ -56,4 +56,6 @@ type Testimony struct {
 	// LogOnly is what Disk would have been, if the only fault is damage that it took a reading of every row to find.
 	// The volume's log is then still evidence, although its database is no base (rule 7).
 	LogOnly *Disk `json:"logOnly,omitzero"`
+	// Certificate is that of the volume's generation, if it began that as an heir (rule 23). It goes into no other certificate.
+	Certificate *Certificate `json:"certificate,omitzero"`
 }

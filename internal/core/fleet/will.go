@@ -224,7 +224,7 @@ func (c *Cluster) endWill() {
 }
 
 // SeatHeir puts the heir's generation on record as one that began and is closed, once a sealed log has shown that it began.
-// The heir's certificate is lost, so the origin has only what the will says.
+// The origin has only what the will says, so that no safety rule depends on finding the heir's certificate.
 func (c *Cluster) SeatHeir() {
 	w, closed := c.Will, c.Generation
 	c.forgetVoid()

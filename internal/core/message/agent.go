@@ -132,4 +132,7 @@ type CarryRequest struct {
 	// Origin is the certificate's: its Tail, which PutTail has stored, and its Opening entries.
 	Origin  fleet.Origin      `json:"origin"`
 	Mirrors fleet.MirrorNotes `json:"mirrors,omitzero"`
+	// Certificate is set by an heir, since the ledger does not have it yet. The volume and each mirror keep it, from
+	// before their first entry of the generation (rule 23).
+	Certificate *fleet.Certificate `json:"certificate,omitzero"`
 }

@@ -21,7 +21,7 @@ func (s State) Align(theirs Hello) Save {
 		// A log's base must be committed.
 		after = s.Log.After(min(theirs.From, s.Hard.Commit)).Base
 	}
-	return Save{Hard: s.Hard, After: after, Changes: s.Changes, Config: s.Config}
+	return Save{Hard: s.Hard, After: after, Changes: s.Changes, Config: s.Config, Certificate: s.Certificate}
 }
 
 // Forgot reports whether a mirror has neither the last save that it answered, which ended at held, nor the one

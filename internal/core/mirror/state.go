@@ -3,6 +3,7 @@
 package mirror
 
 import (
+	"cmp"
 	"slices"
 
 	"requorum/internal/core/fleet"
@@ -39,6 +40,8 @@ type Save struct {
 	Changes []fleet.LoggedChange
 	// Config is set by an alignment and by an installed snapshot. Only those may leave a gap.
 	Config *Config
+	// Certificate is set by an alignment, in a generation that an heir began (rule 23).
+	Certificate *fleet.Certificate
 }
 
 // Last is the entry that the log ends at after the save.
@@ -58,6 +61,8 @@ type State struct {
 	Earlier []fleet.Log          `json:"earlier,omitempty"`
 	Config  *Config              `json:"config,omitempty"`
 	Changes []fleet.LoggedChange `json:"changes,omitempty"`
+	// Certificate is the last that any save had.
+	Certificate *fleet.Certificate `json:"certificate,omitzero"`
 }
 
 // Takes returns why the save does not continue this state, or nil if it does.
@@ -87,7 +92,7 @@ func (s State) Apply(save Save) State {
 	s.Changes = slices.DeleteFunc(append(kept, save.Changes...), func(c fleet.LoggedChange) bool {
 		return s.Config != nil && c.Index <= s.Config.At.Index
 	})
-	s.Hard = save.Hard
+	s.Hard, s.Certificate = save.Hard, cmp.Or(save.Certificate, s.Certificate)
 	return s
 }
 

@@ -110,6 +110,7 @@ func (p *planner) decision() Decision {
 		p.next.StartUnknown = !p.next.DownSince.IsZero() && p.startUnknown()
 	}
 	d := p.out
+	d.Found = p.claimCertificate()
 	if !reflect.DeepEqual(p.next, p.Cluster) {
 		d.Record = &p.next
 	}

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"requorum/internal/core/admission"
@@ -203,6 +204,29 @@ func (p *planner) probate() (only bool) {
 		p.conclude("Generation %d is closed, and its heir and standbys are being sealed and read.", reserved)
 	}
 	return true
+}
+
+// claimCertificate takes a contested generation that began off the list, if a log that was read has its heir's certificate.
+// Whatever goes on from the generation has read one of its logs, and each had the certificate no later than its first entry.
+func (p *planner) claimCertificate() *fleet.Certificate {
+	if len(p.next.Contested) == 0 {
+		return nil
+	}
+	var found []*fleet.Certificate
+	for _, s := range p.Volumes {
+		found = append(found, cmp.Or(s.Testimony, new(fleet.Testimony)).Certificate)
+	}
+	for _, t := range p.Mirrors {
+		found = append(found, t.Certificate)
+	}
+	for i, g := range slices.Backward(p.next.Contested) {
+		at := slices.IndexFunc(found, func(c *fleet.Certificate) bool { return c != nil && c.Generation == g && c.Case.UID == p.next.UID })
+		if at >= 0 && !p.next.Lapsed.Has(g) {
+			p.next.Contested = slices.Concat(p.next.Contested[:i], p.next.Contested[i+1:])
+			return found[at]
+		}
+	}
+	return nil
 }
 
 func holdForHeir(e evidence.Estate) *fleet.Hold {

@@ -28,6 +28,8 @@ type Decision struct {
 	Record      *fleet.Cluster
 	Certificate *fleet.Certificate
 	Forget      bool
+	// Found is an heir's certificate that never reached the ledger. It is stored with the record too.
+	Found *fleet.Certificate
 	// Steps are all that is wanted now. They may run at once, in any order, late or twice.
 	Steps []Step
 	// Memory goes into the next call.

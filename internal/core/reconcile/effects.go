@@ -45,6 +45,8 @@ type (
 		Call[*Record]
 		Next        *Record
 		Certificate *fleet.Certificate
+		// Found is as in plan.Decision.
+		Found *fleet.Certificate
 	}
 	// Forget deletes the record, if it is still that version.
 	Forget struct {

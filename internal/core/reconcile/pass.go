@@ -213,7 +213,7 @@ func (r *Reconciler) write(d *decision, next *Record, pause time.Duration) {
 			r.floorsRead = stored.Generation // it has none yet
 		}
 		r.takeSteps(d, pause)
-	}), next, d.Certificate})
+	}), next, d.Certificate, d.Found})
 }
 
 func (r *Reconciler) takeSteps(d *decision, pause time.Duration) {

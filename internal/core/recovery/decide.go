@@ -129,6 +129,7 @@ func (f Facts) provisional(choice Choice) *fleet.Provisional {
 	}
 	if t := f.Volumes[choice.Origin.Source].Testimony; kept != nil && t != nil && t.Identity.Generation() <= kept.Before.Generation {
 		kept = &fleet.Provisional{Before: kept.Before, Sources: append(slices.Clip(kept.Sources), *t)}
+		kept.Sources[len(kept.Sources)-1].Certificate = nil
 	}
 	return kept
 }
@@ -200,12 +201,25 @@ func (f Facts) noteVoters(next *fleet.Cluster, sound bool) {
 
 // withoutHints returns a case as a certificate keeps it.
 func withoutHints(c fleet.Case) fleet.Case {
+	c.Witnesses, c.Older, c.Kept = withoutCertificates(c.Witnesses), withoutCertificates(c.Older), withoutCertificates(c.Kept)
 	c.Mirrors = slices.Clone(c.Mirrors)
 	for i, w := range c.Mirrors {
 		if w.Testimony != nil {
-			c.Mirrors[i].Testimony = new(*w.Testimony)
-			c.Mirrors[i].Testimony.Quiet, c.Mirrors[i].Testimony.Served, c.Mirrors[i].Testimony.Ending = 0, false, nil
+			t := *w.Testimony
+			t.Quiet, t.Served, t.Ending, t.Certificate = 0, false, nil, nil
+			c.Mirrors[i].Testimony = &t
 		}
 	}
 	return c
+}
+
+func withoutCertificates(witnesses []fleet.Witness) []fleet.Witness {
+	witnesses = slices.Clone(witnesses)
+	for i, w := range witnesses {
+		if w.Testimony != nil && w.Testimony.Certificate != nil {
+			witnesses[i].Testimony = new(*w.Testimony)
+			witnesses[i].Testimony.Certificate = nil
+		}
+	}
+	return witnesses
 }

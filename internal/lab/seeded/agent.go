@@ -75,6 +75,7 @@ func (m *machine) read(d *disk) fleet.Testimony {
 	switch {
 	case m.owned(d):
 		t.Identity, t.SealedThrough = d.settled().Identity, manifest.SealedThrough
+		t.Certificate = d.certificateOf(t.Identity)
 		if t.Disk, t.Fault = d.read(); d.damage == damagedPage && m.slot(d).doubted && m.w.mix.scrubs {
 			t.Disk, t.Fault = nil, fleet.Refuse(fleet.Damaged, "a page of the database is corrupt")
 		}

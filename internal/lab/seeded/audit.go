@@ -130,6 +130,7 @@ func (w *world) judged(o *operator, p *pass, d plan.Decision) {
 		w.overridden(was, *d.Record, cert, w.originOf(p, cert.Origin))
 		return
 	}
+	w.heirsAccountedFor(*d.Record, cert)
 	w.certified(p, cert)
 }
 

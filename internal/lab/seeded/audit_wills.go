@@ -37,6 +37,19 @@ func (w *world) heirDecided(p *pass, cert fleet.Certificate) {
 	}
 }
 
+// heirsAccountedFor checks that a recovery goes on from no heir's generation whose certificate is missing (promise 7).
+// One that only finishes an override keeps nothing of a generation whose logs were never read.
+func (w *world) heirsAccountedFor(record fleet.Cluster, next *fleet.Certificate) {
+	if earlier := next.Case.Earlier; earlier != nil && earlier.Kind() == fleet.NewHistory {
+		return
+	}
+	for _, g := range []fleet.Generation{next.Case.Opened, next.Origin.Log.Last.Term.Generation()} {
+		if slices.Contains(record.Contested, g) {
+			w.breach("every generation in the history has a certificate", "generation %d goes on from %d, whose heir's is lost", next.Generation, g)
+		}
+	}
+}
+
 // heirOpened checks a generation whose gate the heir opens. An operator that has sealed it meanwhile may have got there first.
 func (w *world) heirOpened(will *fleet.Will) {
 	g := will.Heir.Generation()

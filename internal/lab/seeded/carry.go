@@ -175,6 +175,9 @@ func (p *process) carry(req message.CarryRequest, reply func(*message.MemberStat
 		reply(nil, fleet.Refuse(fleet.Mismatch, "it has committed %v and ends at %v", commit, state.Log.Last))
 		return
 	}
+	if req.Certificate != nil && !repeated && p.writable() {
+		p.files.certificate = req.Certificate
+	}
 	if refusal := p.update(p.files.manifest.Carry(req.From, req.To, req.Mirrors)); refusal != nil {
 		reply(nil, refusal)
 		return
@@ -185,6 +188,7 @@ func (p *process) carry(req message.CarryRequest, reply func(*message.MemberStat
 		p.w.reached("entered", p.disk, nil)
 	}
 	p.enter(req.To)
+	p.saved.Certificate = req.Certificate
 	p.note(p.manifest.Mirrors, false)
 	if !repeated || p.carrying.refusal != nil {
 		attempt := new(carrying)

@@ -50,6 +50,8 @@ type contents struct {
 	accused bool
 	copy    *fleet.RecordCopy
 	tail    tail
+	// certificate is that of the last generation which it began as an heir.
+	certificate *fleet.Certificate
 	// owed is a promise that it was found to lack.
 	owed message.Promised
 	// aside is the member that an override's source was.
@@ -227,4 +229,11 @@ func (w *world) takeOver(last *entry, old fleet.Membership, req message.RewriteR
 		last = w.history.appendChange(last, term, fleet.Change{Kind: fleet.Remove, Member: peer.ID})
 	}
 	return w.history.appendChange(last, term, fleet.Change{Kind: fleet.UpdateURL, Member: self, URLs: []string{req.PeerURL}})
+}
+
+func (c *contents) certificateOf(id fleet.Identity) *fleet.Certificate {
+	if c.certificate == nil || c.certificate.Generation != id.Generation() {
+		return nil
+	}
+	return c.certificate
 }

@@ -139,7 +139,10 @@ func (m *machine) freeze(d *disk, req message.TestifyRequest, reply func(fleet.T
 		if _, last, _ := p.files.span(); last.Compare(disk.Log.Last) < 0 {
 			w.breach("a frozen member testifies to what it has synced", "%v says %v, and has %v", p, disk.Log.Last, last.Position)
 		}
-		reply(fleet.Testimony{Volume: d.id, Machine: m.ID, Identity: was, Starts: p.starts, SealedThrough: manifest.SealedThrough, Running: true, Disk: disk})
+		reply(fleet.Testimony{
+			Volume: d.id, Machine: m.ID, Identity: was, Starts: p.starts, SealedThrough: manifest.SealedThrough, Running: true, Disk: disk,
+			Certificate: p.files.certificateOf(was),
+		})
 	}
 	w.after(life, freezePatience, func() { finish(nil) })
 	w.after(p.actor, w.latency(), func() {

@@ -181,7 +181,7 @@ func (m *machine) testifyMirror(id fleet.MirrorID, seal bool) fleet.MirrorTestim
 		t.Quiet = m.w.now - k.heard
 	}
 	if t.Of, t.Sealed, t.Fault = k.ref.Of, k.sealed, fleet.Refuse(fleet.Damaged, "its log is corrupt"); !k.damaged {
-		t.Disk, t.Earlier, t.Fault = k.state.Disk(k.ref.Of), k.state.Earlier, nil
+		t.Disk, t.Earlier, t.Certificate, t.Fault = k.state.Disk(k.ref.Of), k.state.Earlier, k.state.Certificate, nil
 		t.Served = slices.ContainsFunc(k.last.since(k.state.Log.Base.Index), func(e *entry) bool {
 			return e.payload != nil && e.payload.write && e.Term.Generation() == k.ref.Of.Generation()
 		})

@@ -1,7 +1,9 @@
 package seeded
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,6 +55,14 @@ func (w *world) swap(version int, next fleet.Cluster, by string) bool {
 // certify stores a certificate, in place of any that the ledger has forgotten by going back.
 func (l *ledger) certify(c fleet.Certificate) {
 	l.certificates = append(filter(l.certificates, func(old fleet.Certificate) bool { return old.Generation < c.Generation }), c)
+}
+
+// certifyLate stores a certificate that may be older than others, unless the ledger has it.
+func (l *ledger) certifyLate(c fleet.Certificate) {
+	at, has := slices.BinarySearchFunc(l.certificates, c.Generation, func(old fleet.Certificate, g fleet.Generation) int { return cmp.Compare(old.Generation, g) })
+	if !has {
+		l.certificates = slices.Insert(slices.Clone(l.certificates), at, c)
+	}
 }
 
 // edit changes the record as it is now, as a person's command does.

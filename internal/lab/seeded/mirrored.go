@@ -113,7 +113,7 @@ func (p *process) note(notes fleet.MirrorNotes, starting bool) {
 // enter ends the generation's mirrors, and lets go of any save that waits for them.
 func (p *process) enter(next fleet.Identity) {
 	if next != p.of {
-		p.of, p.notes = next, fleet.MirrorNotes{}
+		p.of, p.notes, p.saved.Certificate = next, fleet.MirrorNotes{}, nil
 		p.note(fleet.MirrorNotes{}, false)
 	}
 }

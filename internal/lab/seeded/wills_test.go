@@ -22,7 +22,7 @@ func TestWills(t *testing.T) {
 	sum.check(t, anyWill)
 	for _, what := range []string{
 		"will put in effect by a verdict", "heir recorded", "will declined", "will void", "void heir had begun", "contested heir may have opened", "held for an heir",
-		"survivor added by its heir",
+		"survivor added by its heir", "heir's certificate found in a log",
 	} {
 		require.Positive(t, sum.counts[what], what)
 	}

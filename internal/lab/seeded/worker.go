@@ -155,6 +155,10 @@ func (k *worker) write(p *pass, next *reconcile.Record) (*reconcile.Record, bool
 	if !w.holdsFloorFor(version, next.Cluster) || !w.swap(version, next.Cluster, string(k.o.id)) {
 		return nil, false
 	}
+	if c := p.decision.Found; c != nil {
+		w.count("heir's certificate found in a log")
+		w.ledger.certifyLate(*c)
+	}
 	if c := p.decision.Certificate; c != nil {
 		w.ledger.certify(*c)
 	}

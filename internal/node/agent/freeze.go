@@ -60,6 +60,7 @@ func (a *agent) freeze(s *slot, req message.TestifyRequest) (none fleet.Testimon
 	slog.Info("frozen", "volume", s.id, "through", req.Seal, "last", disk.Log.Last, "took", time.Since(began))
 	return fleet.Testimony{
 		Volume: s.id, Machine: a.machine, Identity: id, Starts: p.Starts, SealedThrough: v.manifest.SealedThrough, Running: true, Disk: &disk,
+		Certificate: volume.ReadCertificate(s.dir, id),
 	}, true
 }
 

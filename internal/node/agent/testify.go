@@ -216,7 +216,7 @@ func (a *agent) read(s *slot, m volume.Manifest, read reader) fleet.Testimony {
 	a.locked(func() { s.readTook = time.Since(began) })
 	t := fleet.Testimony{
 		Volume: s.id, Machine: a.machine, Identity: m.Identity, Starts: m.Starts, SealedThrough: m.SealedThrough,
-		Disk: disk, Fault: finding(err),
+		Disk: disk, Fault: finding(err), Certificate: volume.ReadCertificate(s.dir, m.Identity),
 	}
 	// A log that is damaged from its first byte names nobody.
 	if disk != nil && (err == nil || disk.Member != 0) {

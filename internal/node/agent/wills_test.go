@@ -95,3 +95,24 @@ func TestAKeeperLetsNoAgentSealAMirrorThatNoWillGivesIt(t *testing.T) {
 	refused(t, fleet.Denied, err)
 	c.write(1)
 }
+
+func TestAnHeirsVolumeAndItsMirrorKeepItsCertificateForThatGenerationAlone(t *testing.T) {
+	slow.Test(t)
+	w := newWorld(t)
+	c, keeper := w.newMachine().create("shop"), w.newMachine()
+	onMirror := func(id fleet.MirrorID) *fleet.Certificate {
+		return must(keeper, api.TestifyMirror, message.TestifyMirrorRequest{ID: id}).Certificate
+	}
+	req := c.nextCarry(c.freeze(), keeper.mirrorOn("standby"))
+	req.Certificate = &fleet.Certificate{Cluster: "shop", Generation: req.To.Generation(), Origin: req.Origin, Why: "it is the freshest"}
+	c.open(req)
+	keeper.restartAgent("")
+	require.Equal(t, req.Certificate, onMirror("standby"))
+	frozen := c.freeze()
+	require.Equal(t, req.Certificate, frozen.Certificate)
+	require.Equal(t, req.Certificate, must(c.machine, api.Testify, message.TestifyRequest{VolumeRef: c.ref()}).Certificate, "read from its files")
+
+	c.open(c.nextCarry(frozen, keeper.mirrorOn("later")))
+	require.Nil(t, onMirror("later"))
+	require.Nil(t, c.seal().Certificate)
+}

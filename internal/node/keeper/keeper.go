@@ -176,7 +176,7 @@ func (k *Keeper) Testify(id fleet.MirrorID, seal bool) fleet.MirrorTestimony {
 		t.Quiet = time.Since(m.heard)
 	}
 	if t.Fault == nil {
-		t.Disk, t.Earlier, t.Served = m.state.Disk(m.ref.Of), m.state.Earlier, m.served
+		t.Disk, t.Earlier, t.Served, t.Certificate = m.state.Disk(m.ref.Of), m.state.Earlier, m.served, m.state.Certificate
 	}
 	if t.Disk == nil && t.Fault == nil {
 		t.Fault = fleet.Refuse(fleet.Empty, "mirror %s was never aligned", id)

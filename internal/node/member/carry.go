@@ -2,11 +2,13 @@ package member
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"os"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
@@ -61,15 +63,20 @@ func (m *member) enterGeneration(req message.CarryRequest) (*carrying, error) {
 			return nil, err
 		}
 	}
+	var beside errgroup.Group
+	if req.Certificate != nil && !repeated {
+		beside.Go(func() error { return volume.WriteCertificate(m.Volume, req.To, *req.Certificate) })
+	}
 	next, err := m.updateManifest(func(was volume.Manifest) (volume.Manifest, *fleet.Refusal) {
 		return was.Carry(req.From, req.To, req.Mirrors)
 	})
-	if err != nil {
+	if err := cmp.Or(err, beside.Wait()); err != nil {
 		return nil, err
 	}
 	m.notes.enter(req.To)
 	m.node.self.Store(&req.To)
 	log.set.Enter(req.To)
+	log.set.Attest(req.Certificate)
 	log.set.Note(req.To, next.Mirrors)
 	m.seeStanding()
 	if !repeated || m.carrying.failed() {

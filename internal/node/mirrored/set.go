@@ -124,9 +124,16 @@ func (s *Set) Enter(next fleet.Identity) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if next != s.of {
-		s.of, s.notes = next, fleet.MirrorNotes{}
+		s.of, s.notes, s.state.Certificate = next, fleet.MirrorNotes{}, nil
 		s.note(fleet.MirrorNotes{}, false)
 	}
+}
+
+// Attest has every mirror of the generation that was just entered take a certificate with its alignment.
+func (s *Set) Attest(certificate *fleet.Certificate) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state.Certificate = certificate
 }
 
 // Save has local sync the save to the volume while the mirrors sync it too, and returns when all have.

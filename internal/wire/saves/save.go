@@ -13,15 +13,16 @@ import (
 
 // extras are the parts that few saves have.
 type extras struct {
-	Changes []fleet.LoggedChange `json:"changes,omitempty"`
-	Config  *mirror.Config       `json:"config,omitempty"`
+	Changes     []fleet.LoggedChange `json:"changes,omitempty"`
+	Config      *mirror.Config       `json:"config,omitempty"`
+	Certificate *fleet.Certificate   `json:"certificate,omitzero"`
 }
 
 // Encode frames a save.
 func (s Salt) Encode(save mirror.Save) Frame {
 	var text []byte
 	if save.Config != nil || len(save.Changes) > 0 {
-		text, _ = json.Marshal(extras{save.Changes, save.Config}) // strings and numbers always encode
+		text, _ = json.Marshal(extras{save.Changes, save.Config, save.Certificate}) // strings and numbers always encode
 	}
 	size := headerBytes + 6*binary.MaxVarintLen64 + len(text)
 	for _, e := range save.Entries {
@@ -53,7 +54,7 @@ func (f Frame) Save() (mirror.Save, error) {
 	if text := r.bytes(); len(text) > 0 {
 		var e extras
 		r.bad = r.bad || json.Unmarshal(text, &e) != nil
-		save.Changes, save.Config = e.Changes, e.Config
+		save.Changes, save.Config, save.Certificate = e.Changes, e.Config, e.Certificate
 	}
 	for term := save.After.Term; len(r.data) > 0 && !r.bad; {
 		e := mirror.Entry{Term: fleet.Term(r.number()), Kind: uint8(r.number()), Data: r.bytes()}

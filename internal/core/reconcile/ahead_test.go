@@ -96,3 +96,19 @@ func TestATailIsSentWhileTheVerdictIsWrittenAndAgainIfItHasNotArrived(t *testing
 		require.NotNil(t, one[Command](g).Step.Carry)
 	}
 }
+
+func TestAnEarlyLookEndsWhenAVerdictPutsTheWillInEffect(t *testing.T) {
+	g := newRig(t)
+	g.lose(detect.Suspect, "a", "b")
+	g.step(Start{})
+	g.beginLook()
+	g.step(alarmed(one[AskAgent](g)))
+	g.sleep(recheckEvery)
+	require.True(t, g.r.look.early)
+	require.Empty(t, take[Passed](g), "no report shows the alarm")
+
+	g.record = &Record{g.record.Clone(), g.record.Version + 1}
+	g.record.Will = &fleet.Will{Stage: fleet.WillInEffect}
+	g.step(Nudge{})
+	require.False(t, one[Passed](g).Acted)
+}

@@ -79,12 +79,13 @@ func (l *look) cut() {
 	}
 }
 
-// awaitAlarm ends an early look once the alarm has come, or can no longer be expected.
+// awaitAlarm ends an early look once the alarm has come, or can no longer be expected. An heir may end it before it is reported.
 func (l *look) awaitAlarm() {
+	cached := l.r.view.Cached()
 	switch survey := l.r.survey(l.cluster); {
 	case survey.Hurried():
 		l.conclude()
-	case survey.ExpectsAlarm():
+	case survey.ExpectsAlarm() && (cached == nil || !cached.Will.Unsettled()):
 		l.r.emit(Hurry{})
 	default:
 		l.close()

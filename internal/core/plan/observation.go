@@ -32,6 +32,8 @@ type Observation struct {
 	Mirrors map[fleet.MirrorID]fleet.MirrorTestimony
 	// MirrorsAt has when each of them did.
 	MirrorsAt map[fleet.MirrorID]time.Time
+	// StandbysAsked are those whose keepers have been called. The call for any other has yet to get its turn.
+	StandbysAsked []fleet.MirrorID
 	// Nonce is random, and new for each observation: lower-case letters and digits.
 	Nonce string
 	// Machines is the whole fleet's. It is shared, and never changed.

@@ -78,7 +78,11 @@ func (p *planner) tendStandbys() {
 	w, ready := p.next.Will, 0
 	for _, s := range w.Standbys {
 		t, said := p.Mirrors[s.ID]
-		overdue := p.wait(watch{Condition{timer: unmirrored, Mirror: s.ID}, answerOf(!said && w.At(fleet.WillDrafted)), attachGrace})
+		late := answerOf(!said && w.At(fleet.WillDrafted))
+		if late == yes && !slices.Contains(p.StandbysAsked, s.ID) { // a long queue is no fault of the keeper's
+			late = unknown
+		}
+		overdue := p.wait(watch{Condition{timer: unmirrored, Mirror: s.ID}, late, attachGrace})
 		switch {
 		case overdue, said && !t.Unused:
 			p.next.Will = nil

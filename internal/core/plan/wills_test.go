@@ -31,6 +31,30 @@ func TestNoWillIsWantedUnlessThePolicyAndTheFleetsVersionAllow(t *testing.T) {
 	}
 }
 
+func TestADraftsTimeRunsFromItsTurn(t *testing.T) {
+	s := healthy(3)
+	s.Policy.Wills, s.Policy.Version = true, fleet.Version02
+	s.Cluster.Mirrors = []fleet.Mirror{{ID: "m", Of: s.Cluster.Identity(*s.member(1)), Keeper: machineID(4), State: fleet.InForce}}
+	second := s.Machines[machineID(2)]
+	second.Zone = s.Machines[machineID(1)].Zone
+	s.Machines[second.ID], s.Nonce = second, "n"
+	s.Volumes[vol(3)].Agent.Tenure = "t"
+	var memory Memory
+	tend := func(after time.Duration) *fleet.Will {
+		s.Now = s.Now.Add(after)
+		p := &planner{Observation: s.Observation, before: memory, next: s.Cluster.Clone(), out: Decision{Memory: Memory{}, Verdict: None}}
+		p.tendWill()
+		s.Cluster, memory = p.next, p.out.Memory
+		return p.next.Will
+	}
+	draft := tend(0)
+	require.NotNil(t, draft)
+	require.Equal(t, draft, tend(time.Minute), "its calls are still in the queue")
+	s.StandbysAsked = []fleet.MirrorID{draft.Standbys[0].ID}
+	require.Equal(t, draft, tend(0))
+	require.Nil(t, tend(attachGrace))
+}
+
 func TestAnHeirsOpeningIsDatedFromWhenItServed(t *testing.T) {
 	down := time.Unix(1000, 0)
 	recorded := down.Add(time.Minute)

@@ -144,3 +144,19 @@ func TestAStepThatNoClientAwaitsLetsOtherRecoveriesEndFirst(t *testing.T) {
 	g.sleep(CalmFor / 2)
 	require.Len(t, take[Command](g), 1, "one recovery that is stuck holds it up only briefly")
 }
+
+func TestAStandbyIsAskedForOnlyInItsTurn(t *testing.T) {
+	g := newRig(t)
+	asked := func() []fleet.MirrorID {
+		seen := plan.Observation{Cluster: g.record.Cluster}
+		g.r.complete(&seen, nil)
+		return seen.StandbysAsked
+	}
+	g.pass(plan.Step{Machine: "a", Standby: &message.StandbyRequest{ID: "s"}})
+	turn := one[AwaitTurn](g)
+	require.Empty(t, take[Command](g))
+	require.Empty(t, asked())
+	g.step(turn.Answer(None{}, nil))
+	one[Command](g)
+	require.Equal(t, []fleet.MirrorID{"s"}, asked())
+}

@@ -197,4 +197,10 @@ func (r *Reconciler) complete(seen *plan.Observation, found fleet.Floors) {
 	seen.Now, seen.Floors, seen.Mirrors = r.now, r.view.Floors(c.UID), r.heardOfMirrors(c)
 	seen.MirrorsAt = maps.Clone(r.mirrorsAt)
 	seen.Floors.Merge(found)
+	seen.StandbysAsked = nil
+	for _, j := range r.jobs {
+		if j.step.Standby != nil && j.state != queued {
+			seen.StandbysAsked = append(seen.StandbysAsked, j.step.Standby.ID)
+		}
+	}
 }

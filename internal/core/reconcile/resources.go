@@ -21,6 +21,8 @@ const (
 	feedsAtOnce      = 32
 	// attachesAtOnce bounds the new mirrors that are being aligned. Each call ends when one is, or after api.AlignWait.
 	attachesAtOnce = 16
+	// standbysAtOnce bounds the calls that make standbys. Their keepers share a read of the ledger ten times a second.
+	standbysAtOnce = 64
 )
 
 // Resource is something that an operator's clusters take turns at.
@@ -56,6 +58,8 @@ func resourceOf(s *plan.Step, c *fleet.Cluster) Resource {
 		return restoring
 	case s.NoteMirrors != nil && s.Class != admission.Down:
 		return Resource{Name: "mirror", Limit: attachesAtOnce}
+	case s.Standby != nil:
+		return Resource{Name: "standby", Limit: standbysAtOnce}
 	case s.Fill != nil:
 		return Resource{Name: kindOfFill(s.Fill), Machine: s.Machine, Limit: copiesPerMachine}
 	case s.Feed != nil:

@@ -106,7 +106,8 @@ func checkLineage(record fleet.Cluster, previous, c fleet.Certificate) string {
 	switch {
 	case c.Case.UID != record.UID:
 		return fmt.Sprintf("its evidence is about cluster %s, not %s", c.Case.UID, record.UID)
-	case c.Case.Opened < opened:
+	// An override may give way to an heir's generation, of whose opening it could not know.
+	case c.Case.Opened < opened && !record.Lapsed.Has(c.Generation):
 		return fmt.Sprintf("it keeps the writes of generation %d, but generation %d had opened", c.Case.Opened, opened)
 	case previous.Generation != 0 && previous.Generation != follows && follows != 0:
 		return fmt.Sprintf("the record before it is of generation %d", previous.Generation)

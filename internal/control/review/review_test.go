@@ -114,6 +114,15 @@ func TestAnHeirsCertificateThatWasFoundLaterIsJudgedAndReported(t *testing.T) {
 	require.False(t, quotes(fleet.Origin{Source: "another", After: found.Origin.After}, found))
 }
 
+func TestAnOverrideThatGaveWayToAnHeirNeedNotHaveKnownOfItsOpening(t *testing.T) {
+	var record fleet.Cluster
+	record.Openings = []fleet.OpenedAt{{Generation: 2}}
+	override := fleet.Certificate{Generation: 3, Case: fleet.Case{Opened: 1, Closing: 2}}
+	require.Contains(t, checkLineage(record, fleet.Certificate{}, override), "generation 2 had opened")
+	record.Lapsed = fleet.Gaps{{After: 2, Before: 4}}
+	require.Empty(t, checkLineage(record, fleet.Certificate{}, override))
+}
+
 func TestAuditKnowsARebuildByTheFirstReleaseFromItsTime(t *testing.T) {
 	h, rebuilt := history(t), noon.Add(time.Minute)
 	h.Record.Openings, h.Certificates[2].At = nil, noon.Add(time.Hour)

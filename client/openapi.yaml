@@ -126,6 +126,57 @@ paths:
           description: The fleet's version has been raised, now or earlier.
           content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
         default: {$ref: "#/components/responses/Error"}
+  /rollout:
+    get:
+      operationId: getRollout
+      responses:
+        "200": {$ref: "#/components/responses/Rollout"}
+        default: {$ref: "#/components/responses/Error"}
+  /rollout/start:
+    post:
+      operationId: startRollout
+      description: >-
+        Chooses clusters to move to a new release, and holds the others on the one that they run. Upgrade a machine only once
+        getRollout shows that it keeps the last release. Only an admin may, as with the calls below.
+      parameters: [{$ref: "#/components/parameters/Ticket"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RolloutRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Rollout"}
+        default: {$ref: "#/components/responses/Error"}
+  /rollout/pause:
+    post:
+      operationId: pauseRollout
+      description: No more members are restarted for the new release.
+      parameters: [{$ref: "#/components/parameters/Ticket"}]
+      responses:
+        "200": {$ref: "#/components/responses/Rollout"}
+        default: {$ref: "#/components/responses/Error"}
+  /rollout/resume:
+    post:
+      operationId: resumeRollout
+      description: Goes on after a pause or a stop.
+      parameters: [{$ref: "#/components/parameters/Ticket"}]
+      responses:
+        "200": {$ref: "#/components/responses/Rollout"}
+        default: {$ref: "#/components/responses/Error"}
+  /rollout/undo:
+    post:
+      operationId: undoRollout
+      description: Takes every cluster back to the last release. It gets 409 once the upgrade is finished.
+      parameters: [{$ref: "#/components/parameters/Ticket"}]
+      responses:
+        "200": {$ref: "#/components/responses/Rollout"}
+        default: {$ref: "#/components/responses/Error"}
+  /rollout/end:
+    post:
+      operationId: endRollout
+      description: Has the machines drop the last release. It gets 409 while a cluster runs another release than its machines have.
+      parameters: [{$ref: "#/components/parameters/Ticket"}]
+      responses:
+        "200": {$ref: "#/components/responses/Rollout"}
+        default: {$ref: "#/components/responses/Error"}
   /tickets:
     post:
       operationId: drawTicket
@@ -148,6 +199,9 @@ components:
     Cluster:
       description: The cluster.
       content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+    Rollout:
+      description: The rollout. Only getRollout lists the machines.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Rollout"}}}
     Error:
       description: >-
         400, 403, 404 and 409 are refusals, and changed nothing. After 503 a change may still take
@@ -190,6 +244,7 @@ components:
         generation: {type: integer, description: Rises with each recovery.}
         voters: {type: integer, description: The members that vote and are caught up.}
         bytes: {type: integer, format: int64, description: The size of the database.}
+        release: {type: string, description: "What its voters run, such as 0.2/3f9a12bc. If they run several, commas join those."}
     Cluster:
       type: object
       required: [name, uid, spec, status]
@@ -341,6 +396,38 @@ components:
       properties:
         kind: {type: string, description: "operator, machine, member or gateway"}
         name: {type: string}
+    Rollout:
+      type: object
+      required: [state, from, chosen, watchSeconds, clusters, machines]
+      properties:
+        state: {type: string, examples: [none, moving, paused, stopped, undone]}
+        why: {type: string, description: What paused or stopped it.}
+        from: {type: array, items: {type: string}, description: "The release that clusters stay on until they are moved, such as 0.2/3f9a12bc."}
+        chosen: {type: array, items: {type: string}, description: The labels of each start.}
+        watchSeconds: {type: number, description: How long each wave is watched.}
+        clusters: {type: array, items: {$ref: "#/components/schemas/RolloutCluster"}}
+        machines: {type: array, items: {$ref: "#/components/schemas/RolloutMachine"}}
+    RolloutCluster:
+      type: object
+      required: [name, stage, releases]
+      properties:
+        name: {type: string}
+        stage: {type: string, examples: [held, waits for its machines, waits for its turn, restarting, watched, moved, returning, astray]}
+        releases: {type: array, items: {type: string}, description: Those that its voters run.}
+    RolloutMachine:
+      type: object
+      required: [name, installed, keepsLast]
+      properties:
+        name: {type: string}
+        installed: {type: string, description: Its own program. It is empty if the machine does not answer.}
+        keepsLast: {type: boolean, description: It has a copy of the last release.}
+    RolloutRequest:
+      type: object
+      properties:
+        labels: {type: array, items: {type: string}, description: "Each is KEY=VALUE, or KEY for any value. A cluster must have all of them."}
+        all: {type: boolean, description: Chooses every cluster. Give either this or labels.}
+        watch: {type: string, description: "How long each wave is watched, such as 5m. By default it is a minute."}
+        from: {type: array, items: {type: string}, description: Needed only if the members run several builds of one release.}
     FinishRequest:
       type: object
       properties:

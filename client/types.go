@@ -56,6 +56,8 @@ type Status struct {
 	Voters     int `json:"voters"`
 	// Bytes is the size of the database.
 	Bytes int64 `json:"bytes"`
+	// Release is what its voters run, such as 0.2/3f9a12bc. If they run several, commas join those.
+	Release string `json:"release,omitempty"`
 }
 
 // ClusterList is the answer to a listing, in order of name.

@@ -10,6 +10,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/rollout"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
 )
@@ -28,7 +29,7 @@ func listCommand(g *globals) *cobra.Command {
 		return slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, state) })
 	}
 	cmd := &cobra.Command{
-		Use: "list", Short: "List the clusters, with their state, generation, voters and mirrors",
+		Use: "list", Short: "List the clusters, with their state, generation, voters, mirrors and release",
 		Example: "  requorum list\n  requorum list --state blocked,recovering -o json",
 		Args:    cobra.NoArgs,
 		RunE: g.asViewer(func(cmd *cobra.Command, client *access.Client, _ []string) error {
@@ -51,9 +52,9 @@ func listCommand(g *globals) *cobra.Command {
 				}
 			}
 			return g.print(cmd, rows, func(w io.Writer) {
-				table := newColumns(w, "NAME", "STATE", "GENERATION", "VOTERS", "SEEN", "MIRRORS", "EXPOSED TO", "SIZE")
+				table := newColumns(w, "NAME", "STATE", "GENERATION", "VOTERS", "SEEN", "MIRRORS", "EXPOSED TO", "SIZE", "RELEASE")
 				for _, c := range rows {
-					table.row(c.Name, c.State, c.Generation, fmt.Sprintf("%d/%d", c.Voters, c.Members), rounded(c.Age)+" ago", c.Mirrors, orDash(firstFew(c.Exposed, 2)), partOf(c.Bytes, c.Quota))
+					table.row(c.Name, c.State, c.Generation, fmt.Sprintf("%d/%d", c.Voters, c.Members), rounded(c.Age)+" ago", c.Mirrors, orDash(firstFew(c.Exposed, 2)), partOf(c.Bytes, c.Quota), orDash(rollout.Names(c.Releases)))
 				}
 				table.flush()
 			})

@@ -80,7 +80,7 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 	case s.Incident != nil:
 		fmt.Fprintf(w, "INCIDENT for %s: %s\n", rounded(s.At.Sub(s.Incident.Since)), s.Incident.Cause)
 	case len(s.Operators) == 0: // the records may be old, so it is no time to say that all is well
-	case n.Full+n.Disputed+len(s.Missed)+len(s.FailedUpgrades) > 0: // the lines below say what is wrong
+	case n.Full+n.Disputed+len(s.Missed)+len(s.FailedUpgrades) > 0 || rolloutStopped(s): // the lines below say what is wrong
 	case n.Clusters == 0:
 		fmt.Fprintf(w, "The fleet has no clusters. Create some with: %s\n", g.command("apply -f FLEET"))
 	case s.Maintenance != nil && n.Writable == n.Clusters:
@@ -110,7 +110,9 @@ func (g *globals) showBanner(w io.Writer, s api.Status) {
 	if len(s.Disputed) > 0 {
 		fmt.Fprintf(w, "COPIES DIFFER in %s. No client is answered there. Next: %s\n", firstFew(s.Disputed, namesShown), g.command("explain %s", s.Disputed[0]))
 	}
-	if len(s.FailedUpgrades) > 0 {
+	if rolloutStopped(s) {
+		fmt.Fprintf(w, "THE ROLLOUT HAS STOPPED at %s. Next: %s\n", oneLine(s.Rollout.Why), g.command("rollout status"))
+	} else if len(s.FailedUpgrades) > 0 {
 		fmt.Fprintf(w, "THE UPGRADE HAS STOPPED: a member of %s did not come back on the new release. Next: %s\n", firstFew(s.FailedUpgrades, namesShown), g.command("explain %s", s.FailedUpgrades[0]))
 	}
 	if len(s.Unproved) > 0 {
@@ -211,6 +213,9 @@ func (g *globals) showStatus(w io.Writer, s api.Status) {
 		facts.row("Release", fmt.Sprintf("%s; waiting for a restart on it: %s", s.Release, counted(s.Outdated, "member")))
 	} else if s.Release != "" {
 		facts.row("Release", s.Release)
+	}
+	if s.Rollout != nil {
+		facts.row("Rollout", describeRollout(*s.Rollout))
 	}
 	if u := s.Upgrade; u != nil && u.FleetVersion < u.Release {
 		facts.row("Fleet version", g.describeUpgrade(*u))

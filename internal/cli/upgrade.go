@@ -55,11 +55,11 @@ func upgradeStatusCommand(g *globals) *cobra.Command {
 }
 
 func upgradeFinishCommand(g *globals) *cobra.Command {
-	req := api.FinishRequest{To: fleet.NewestVersion}
+	req := api.FinishRequest{To: fleet.NewestVersion, Present: true}
 	cmd := &cobra.Command{
 		Use: "finish [--confirm-stopped]", Short: "Raise the fleet's version, which ends the way back to the last release", Args: cobra.NoArgs,
 		Long: "Raise the fleet's version to this program's release. That turns on whatever the last release could not read or obey,\n" +
-			"so the fleet can't go back afterwards. It exits 3, and names them, while some parts run the last release or don't answer.",
+			"so the fleet can't go back afterwards. It also ends a rollout.\nIt exits 3, and names them, while some parts run the last release or don't answer.",
 		Example: "  requorum upgrade finish",
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, _ []string) error {
 			u, err := access.Change(cmd.Context(), client, api.FinishUpgrade, req)

@@ -16,6 +16,7 @@ import (
 	"requorum/client"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/rollout"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/fleetfile"
 	"requorum/internal/wire/rpc"
@@ -42,6 +43,12 @@ func (s *Server) routes() map[string]route {
 		"GET /api/v1/usage":                         {api.GetUsage.Admit, s.getUsage},
 		"GET /api/v1/upgrade":                       {api.GetUpgrade.Admit, s.getUpgrade},
 		"POST /api/v1/upgrade/finish":               {api.FinishUpgrade.Admit, s.postFinish},
+		"GET /api/v1/rollout":                       {api.GetRollout.Admit, s.getRollout},
+		"POST /api/v1/rollout/start":                {api.OrderRollout.Admit, s.postRollout(api.StartRollout)},
+		"POST /api/v1/rollout/pause":                {api.OrderRollout.Admit, s.postRollout(api.PauseRollout)},
+		"POST /api/v1/rollout/resume":               {api.OrderRollout.Admit, s.postRollout(api.ResumeRollout)},
+		"POST /api/v1/rollout/undo":                 {api.OrderRollout.Admit, s.postRollout(api.UndoRollout)},
+		"POST /api/v1/rollout/end":                  {api.OrderRollout.Admit, s.postRollout(api.EndRollout)},
 		"POST /api/v1/tickets":                      {api.DrawTicket.Admit, s.postTicket},
 	}
 }
@@ -104,7 +111,7 @@ func (s *Server) present(c fleet.Cluster) client.Cluster {
 	row := s.Inspector.Summary(c)
 	return client.Cluster{
 		Name: string(c.Spec.Name), UID: string(c.UID), Spec: fleetfile.Written(c.Spec),
-		Status: client.Status{State: string(row.State), Generation: int(row.Generation), Voters: row.Voters, Bytes: row.Bytes},
+		Status: client.Status{State: string(row.State), Generation: int(row.Generation), Voters: row.Voters, Bytes: row.Bytes, Release: rollout.Names(s.programsOf(&c))},
 	}
 }
 

@@ -35,6 +35,7 @@ func TestTheOpenAPIFileHasEveryRouteAndField(t *testing.T) {
 		client.Spec{}, client.Limits{}, client.Status{}, client.Cluster{}, client.ClusterList{}, client.CertificateRequest{}, client.Certificate{},
 		client.Event{}, client.EventList{}, client.Ticket{}, client.Error{}, client.Upgrade{}, client.Part{}, client.FinishRequest{},
 		client.Copy{}, client.CopyList{}, client.Top{}, client.ClusterLoad{}, client.MachineLoad{}, client.Usage{}, client.Span{}, client.ClusterUsage{},
+		client.Rollout{}, client.RolloutCluster{}, client.RolloutMachine{}, client.RolloutRequest{},
 	}
 	require.Len(t, file.Components.Schemas, len(types))
 	for _, value := range types {

@@ -69,6 +69,8 @@ type Deps struct {
 	Credentials *pki.Credentials
 	// Upgrade knows which releases run in the fleet.
 	Upgrade *upgrade.Watch
+	// Steerer knows how each cluster stands in a rollout.
+	Steerer *upgrade.Steerer
 	// Meter knows what the members are doing.
 	Meter *meter.Meter
 	// Callers is what Guard has seen.
@@ -130,6 +132,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.Drain.Handle(mux, s.drain)
 	s.mountMaintenance(mux)
 	s.mountMeter(mux)
+	s.mountRollout(mux)
 	api.GetUpgrade.Handle(mux, s.upgradeNow)
 	api.FinishUpgrade.Handle(mux, s.finishUpgrade)
 	api.Revoke.Handle(mux, s.revokeAlone)

@@ -37,26 +37,29 @@ func (s *Server) status(ctx context.Context, req api.StatusRequest) (api.Status,
 	}
 	status.Concentration, status.Release = s.Setup.Operators.Concentration(), api.Release()
 	status.Upgrade = new(s.Upgrade.Last())
+	if r := s.Store.CachedRollout(); r.Active() {
+		status.Rollout = new(summarizeRollout(r.Rollout))
+	}
 	status.Unrestorable, status.CertificatesEnd = s.unrestorable(), s.noteCertificateEnds(view.Clusters)
 	if _, fault := s.Backups.Conditional(); fault != nil {
 		status.StoreBreaksNoTie = fault.Error()
 	}
 	if req.Detail {
-		addFromRecords(view.Clusters, records)
+		addFromRecords(view.Clusters, records, s.programsOf)
 		status.Clusters, status.Timeline = view.Clusters, past.samples
 	}
 	return status, nil
 }
 
 // addFromRecords gives the rows what only a detailed status has.
-func addFromRecords(rows []message.Summary, records []fleet.Cluster) {
+func addFromRecords(rows []message.Summary, records []fleet.Cluster, programsOf func(*fleet.Cluster) []fleet.Program) {
 	byName := make(map[fleet.ClusterName]*fleet.Cluster, len(records))
 	for i := range records {
 		byName[records[i].Spec.Name] = &records[i]
 	}
 	for i, row := range rows {
 		if c := byName[row.Name]; c != nil {
-			rows[i].LastDown, rows[i].Labels = lastDown(c), c.Spec.Labels
+			rows[i].LastDown, rows[i].Labels, rows[i].Releases = lastDown(c), c.Spec.Labels, programsOf(c)
 		}
 	}
 }

@@ -25,10 +25,17 @@ func (s *Server) upgradeNow(ctx context.Context, _ rpc.None) (api.Upgrade, error
 // after it has answered is kept out, like any other that appears later.
 func (s *Server) finishUpgrade(ctx context.Context, req api.FinishRequest) (api.Upgrade, error) {
 	found, err := s.upgradeNow(ctx, rpc.None{})
-	if err != nil || req.To <= found.FleetVersion {
+	if err != nil {
 		return found, err
 	}
-	if err := upgrade.MayFinish(found, req); err != nil {
+	raises := req.To > found.FleetVersion
+	if raises {
+		err = upgrade.MayFinish(found, req)
+	}
+	if err == nil && (raises || req.Present) && s.Store.CachedRollout().Active() {
+		_, err = s.orderRollout(ctx, api.RolloutOrder{Verb: api.EndRollout})
+	}
+	if err != nil || !raises {
 		return found, err
 	}
 	settings, err := s.updateSettings(doing(ctx, "raised the fleet's version to %s", req.To), func(settings *fleet.Settings) (bool, error) {
@@ -52,7 +59,7 @@ func (s *Server) postFinish(ctx context.Context, r *http.Request) (any, error) {
 	if err := strict.Decode(&body); err != nil && !errors.Is(err, io.EOF) {
 		return nil, fleet.Refuse(fleet.Invalid, "the request can't be read: %v", err)
 	}
-	req := api.FinishRequest{To: fleet.NewestVersion, ConfirmedStopped: body.ConfirmStopped}
+	req := api.FinishRequest{To: fleet.NewestVersion, ConfirmedStopped: body.ConfirmStopped, Present: body.Version == ""}
 	if body.Version != "" {
 		if err := req.To.UnmarshalText([]byte(body.Version)); err != nil {
 			return nil, err

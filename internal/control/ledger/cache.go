@@ -154,6 +154,7 @@ type cache struct {
 	settings fleet.Settings
 	// settingsAt is the version of the settings.
 	settingsAt Version
+	rollout    Rollout
 	// verdicts have been applied to the records. They are replaced, never changed.
 	verdicts placeVerdicts
 	// fleetVersion is raised before any record is shown that may have its fields.
@@ -295,9 +296,15 @@ func (c *cache) load(ctx context.Context, server *etcdserver.EtcdServer) (int64,
 	if err != nil {
 		return 0, err
 	}
+	rolloutAt := oneKey(rolloutKey)
+	rolloutAt.Revision, rolloutAt.Serializable = at.Revision, true
+	rollout, err := server.Range(ctx, rolloutAt)
+	if err != nil {
+		return 0, err
+	}
 	// Everything is deleted and put back in one step, so that readers see no gap.
 	events := c.deleteAll()
-	for _, kv := range slices.Concat(clusters.Kvs, settings.Kvs, lost.Kvs, verdicts.Kvs) {
+	for _, kv := range slices.Concat(clusters.Kvs, settings.Kvs, lost.Kvs, verdicts.Kvs, rollout.Kvs) {
 		events = append(events, &mvccpb.Event{Kv: kv})
 	}
 	c.adoption.Store(0)
@@ -316,6 +323,7 @@ func (c *cache) deleteAll() []*mvccpb.Event {
 	events := []*mvccpb.Event{
 		{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(settingsKey)}},
 		{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(verdictsKey)}},
+		{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(rolloutKey)}},
 	}
 	c.mu.RLock()
 	for name := range c.records {
@@ -338,6 +346,10 @@ func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events
 	if err != nil {
 		return errors.Join(errUnreadable, err)
 	}
+	rollout, err := c.rolloutAfter(events)
+	if err != nil {
+		return errors.Join(errUnreadable, err)
+	}
 	if settings != nil {
 		c.fleetVersion.raise(settings.Version)
 	}
@@ -347,7 +359,7 @@ func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events
 	}
 
 	c.mu.Lock()
-	c.withheld, c.verdicts = withheld, verdicts
+	c.withheld, c.verdicts, c.rollout = withheld, verdicts, rollout
 	c.noteLost(events)
 	visited := c.order
 	for name, r := range changed {

@@ -46,6 +46,7 @@ var fates = map[string]fate{
 	holdersKey: dropped,
 	heirsKey:   dropped,
 	anchorKey:  dropped,
+	rolloutKey: dropped, // the agents give back which clusters have moved
 
 	verdictsKey: dropped, // every record is written anew, with the verdicts applied
 }

@@ -241,3 +241,16 @@ func loadOf(t *activity.Tally, seconds float64) client.Load {
 		ReadP99Seconds: t.ReadTimes.Quantile(0.99).Seconds(), WriteP99Seconds: t.WriteTimes.Quantile(0.99).Seconds(), WriteMeanSeconds: t.WriteTimes.Mean().Seconds(),
 	}
 }
+
+// Work returns all that this operator has seen each cluster do, up to now. It is for a rollout, and so does not wait for
+// the fleet's version. Members of release 0.1 add nothing to it.
+func (m *Meter) Work(ctx context.Context) map[fleet.ClusterUID]activity.Tally {
+	m.gather(ctx)
+	m.calls.mu.Lock()
+	defer m.calls.mu.Unlock()
+	work := make(map[fleet.ClusterUID]activity.Tally, len(m.calls.clusters))
+	for uid, done := range m.calls.clusters {
+		work[uid] = done.Tally
+	}
+	return work
+}

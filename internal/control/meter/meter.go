@@ -1,5 +1,5 @@
 // Package meter is an operator's view of what the members are doing: their calls, their copies, and the accounts of
-// what each tenant has used. It asks the agents when it has time, so it adds nothing to their reports. No decision rests on it.
+// what each tenant has used. It asks the agents when it has time, so it adds nothing to their reports. Only a rollout decides anything by it.
 package meter
 
 import (

@@ -43,7 +43,7 @@ func (o *Operator) grantLease(ctx context.Context, request api.LeaseRequest) (ap
 	}
 	// The policy is read after the list, so it is at least as new as that revision.
 	grant.List, grant.Policy = list.Unless(request.Has), fleet.PolicyCopy{Policy: o.store.CachedSettings().Policy(), Revision: list.Number}
-	grant.Policy.FleetVersion = o.store.FleetVersion()
+	grant.Policy.FleetVersion, grant.Rollout = o.store.FleetVersion(), int64(o.store.CachedRollout().Version)
 	machine := fleet.MachineID(rpc.Caller(ctx).Name)
 	for _, id := range request.Members {
 		r, _ := o.store.Peek(id.Volume.Cluster())

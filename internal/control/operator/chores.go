@@ -87,7 +87,7 @@ func (c *crew) review() {
 			free.count(r.Cluster, c.o.databaseBytes(&r.Cluster), machines)
 		}
 	}
-	upgrades := c.reviewRollout(records).Allows()
+	upgrades := c.reviewRestarts(records)
 	chores, rebalance, topology := map[fleet.ClusterName]plan.Chores{}, c.o.store.CachedSettings().Policy().Rebalance, plan.NewTopology(machines)
 	for _, r := range records {
 		if !calm || r.Phase != fleet.Open || r.Dispute != "" || !c.mayWork(r.Cluster) {
@@ -124,14 +124,36 @@ func (c *crew) review() {
 	c.nudgeAll()
 }
 
-func (c *crew) reviewRollout(records []*ledger.Record) detect.Rollout {
+// restarts are those for a new release, in one attempt of a rollout.
+type restarts struct {
+	detect.Rollout
+	attempt int
+}
+
+// reviewRestarts returns how many more clusters may restart a member for a new release.
+func (c *crew) reviewRestarts(records []*ledger.Record) int {
 	clusters, now := make([]*fleet.Cluster, len(records)), time.Now()
 	for i, r := range records {
 		clusters[i] = &r.Cluster
 	}
-	rollout := c.rollout.Load().Review(now, clusters, c.o.hints.sightAt(now))
-	c.rollout.Store(&rollout)
-	return rollout
+	staged, next := c.o.store.CachedRollout(), *c.restarts.Load()
+	if next.attempt != staged.Attempt {
+		next = restarts{attempt: staged.Attempt}
+	}
+	next.Rollout = next.Review(now, clusters, c.o.hints.sightAt(now))
+	c.restarts.Store(&next)
+	if staged.Halted() {
+		return 0
+	}
+	return next.Allows()
+}
+
+// failedUpgrades lists the clusters whose restarts have failed in an attempt.
+func (c *crew) failedUpgrades(attempt int) []fleet.ClusterName {
+	if last := c.restarts.Load(); last.attempt == attempt {
+		return last.Failed()
+	}
+	return nil
 }
 
 // disturbances counts the clusters that an operator may yet disturb.
@@ -181,6 +203,8 @@ func (c *crew) choresOf(r fleet.Cluster) plan.Chores {
 	if !c.steady.Load() {
 		todo.Relocate, todo.Retune = nil, false
 	}
+	// A rollout that is halted must not wait for the next review.
+	todo.Retune = todo.Retune && (!c.o.store.CachedRollout().Halted() || c.o.hints.survey(r).Outdated == 0)
 	return todo
 }
 

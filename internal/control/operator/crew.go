@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/reconcile"
@@ -35,9 +34,9 @@ type crew struct {
 	reviewed int
 	// chores are the clusters chosen for optional work.
 	chores atomic.Pointer[map[fleet.ClusterName]plan.Chores]
-	// rollout is as of the last review.
-	rollout atomic.Pointer[detect.Rollout]
-	signal  chan struct{}
+	// restarts are as of the last review.
+	restarts atomic.Pointer[restarts]
+	signal   chan struct{}
 	// held has the clusters that take writes and were woken during recoveries, since heldSince. They are run's own.
 	held      map[fleet.ClusterName]cause
 	heldSince time.Time
@@ -55,7 +54,7 @@ func newCrew(ctx context.Context, o *Operator) *crew {
 		woken: map[fleet.ClusterName]cause{}, workers: map[fleet.ClusterName]*worker{}, compared: map[fleet.ClusterUID]comparison{},
 	}
 	c.chores.Store(new(map[fleet.ClusterName]plan.Chores))
-	c.rollout.Store(new(detect.Rollout))
+	c.restarts.Store(new(restarts))
 	return c
 }
 

@@ -33,7 +33,7 @@ func (o *Operator) overview(summarize func(fleet.Cluster) message.Summary) api.O
 	}
 	view.Headroom = o.currentLine().describe()
 	view.Wardens, view.Verdict = o.wardens.seen(), o.hints.judge.Verdict()
-	view.Sidelined, view.FailedUpgrades = o.peers.sidelined(), o.crew.rollout.Load().Failed()
+	view.Sidelined, view.FailedUpgrades = o.peers.sidelined(), o.crew.failedUpgrades(o.store.CachedRollout().Attempt)
 	records := slices.Collect(o.store.Each)
 	view.Clusters = slices.Grow(view.Clusters, len(records))
 	for _, r := range records {

@@ -197,6 +197,10 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	deps.Report = o.report
 	deps.Meter = &meter.Meter{Store: o.store, Agents: cfg.Agents, World: metered{o}}
+	deps.Steerer = &upgrade.Steerer{
+		Store: o.store, Watch: &o.releases, Sight: o.hints.sightAt, Crashed: o.crew.failedUpgrades, Work: deps.Meter.Work,
+		Steers: func() bool { return o.peers.owner("(rollout)") == o.id && !o.crew.turns.hurrying() },
+	}
 	people := admin.Mount(mux, deps)
 	adoptions := o.mountAdopter(mux, people)
 
@@ -214,7 +218,7 @@ func Run(ctx context.Context, cfg Config) error {
 		func(ctx context.Context) { o.uploadKept(ctx, people) },
 		func(ctx context.Context) { o.finishRestores(ctx, people) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
-		adoptions.Run, deps.Meter.Run,
+		adoptions.Run, deps.Meter.Run, deps.Steerer.Run,
 		o.hints.run, o.listener.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.mendArchives, o.compareWithStore, o.gatherLateBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })

@@ -1,5 +1,5 @@
 // Package activity describes what members are doing, for people to see: the calls that they answer, how long those
-// take, and the copies that they receive. No decision rests on any of it.
+// take, and the copies that they receive. Only a rollout decides anything by it.
 package activity
 
 import (

@@ -66,6 +66,11 @@ type VolumeHint struct {
 	Latency time.Duration `json:"latency,omitempty"`
 	Lagging bool          `json:"lagging,omitempty"`
 	Tuning  fleet.Tuning  `json:"tuning,omitzero"`
+	// Program is what the member runs, once it has booted.
+	Program fleet.Program `json:"program,omitzero"`
+	// During a rollout, Installed is its machine's own program, and KeepsLast says whether the machine has the last release too.
+	Installed fleet.Program `json:"installed,omitzero"`
+	KeepsLast bool          `json:"keepsLast,omitzero"`
 	// Clients, Limits, ClientCA, CertificateEnds and LeaseBound are as in MemberState.
 	Clients         headroom.Level    `json:"clients,omitzero"`
 	Limits          fleet.Limits      `json:"limits,omitzero"`

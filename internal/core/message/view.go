@@ -47,6 +47,8 @@ type Summary struct {
 	Maintained bool `json:"maintained,omitempty"`
 	// Labels are its spec's. Only a Status has them.
 	Labels fleet.Labels `json:"labels,omitempty"`
+	// Releases are the programs that its voters run. Only a Status has them.
+	Releases []fleet.Program `json:"releases,omitempty"`
 	// Outdated counts the voters that have yet to be restarted after an upgrade.
 	Outdated int `json:"outdated,omitempty"`
 	// Bytes is the size of its database, and Quota the most that this may be.

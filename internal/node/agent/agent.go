@@ -58,7 +58,7 @@ type Config struct {
 	BackupURL           string
 	// ArchiveEvery is how often a leader's new entries go to the backup store. Zero is never.
 	ArchiveEvery time.Duration
-	// Binary is the program that members run.
+	// Binary is the program that members run, unless a rollout holds them on the last release.
 	Binary string
 }
 
@@ -82,6 +82,7 @@ type agent struct {
 	leases    *leasing.Keeper
 	wardens   stateFile[fleet.WardenSet]
 	policy    policyCopy
+	programs  programs
 	floors    *floors
 	seals     *seals
 	notes     *notes
@@ -164,6 +165,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 		slots: map[fleet.VolumeID]*slot{}, signing: map[fleet.ClusterName]chan struct{}{},
 	}
 	a.operators = leasing.NewOperators(a.machine, a.lines.Before(a.reports), c.Operators)
+	a.programs.news = newSignal()
 	a.beginLease()
 	a.listenForWords()
 	for range c.ReportTo {
@@ -181,6 +183,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	shared.Share(a.Machine.Volumes())
 	a.findLimits()
 	a.gauges.strain.disk.Store(limits.DiskOf(a.Machine.Volumes()))
+	a.loadPrograms()
 	if err := errors.Join(a.adopt(), a.scan(false)); err != nil {
 		return err
 	}
@@ -193,6 +196,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	a.tasks.Go(func() { a.leases.Run(ctx) })
 	a.tasks.Go(func() { a.lease.Run(ctx, rpc.NewClient(creds, pki.Agent), func() { a.spreadLease() }) })
 	a.tasks.Go(a.keepTime)
+	go a.keepStaging() // which may hang
 	a.tasks.Go(a.watchMemory)
 	a.tasks.Go(a.watchStrain)
 	go a.watchDisk() // which may hang

@@ -74,6 +74,8 @@ func (a *agent) takeGrant(grant api.LeaseGrant) {
 			}
 		}
 	})
+	a.programs.granted.Store(grant.Rollout)
+	a.programs.news.raise()
 	a.noteOpened(grant)
 	go func() { // a disk that hangs must hold up no lease
 		if grant.Policy.FleetVersion > a.policy.fleetVersion() {

@@ -193,7 +193,7 @@ func (a *agent) look(ctx context.Context, ref message.VolumeRef) (message.Volume
 	a.locked(func() {
 		state.Running, state.Crashes, state.Scrubbing = s.running(), s.crashes, s.longScrub.awaited()
 		if s.proc != nil {
-			state.Tuning, state.Tenure = s.proc.Tuning, s.wills.Tenure()
+			state.Tuning, state.Tenure = a.tuningOf(s.proc), s.wills.Tenure()
 		}
 		if state.Fault == nil && s.fault != nil {
 			state.Fault = s.fault.refusal

@@ -38,6 +38,9 @@ type process struct {
 	fd       *os.File
 	child    *exec.Cmd // nil if inherited
 	since    time.Time
+	// build is what it runs, and foreign is set if that is not the machine's own program.
+	build   fleet.Build
+	foreign bool
 	// booted and ended are closed when etcd runs, and when no thread of the process is left.
 	booted, ended chan struct{}
 
@@ -208,7 +211,7 @@ func (a *agent) adoptOne(p *process) {
 		v := a.glanceBriefly(a.life, s)
 		spared = a.catchUp(s, p, was, v) == v.manifest.Identity && v.unreadable == nil && v.manifest.Sealed()
 	}
-	p.Tuning.Outdated = !sameProgram(filepath.Join("/proc", strconv.Itoa(p.pid), "exe"), a.Binary)
+	a.noteProgram(p)
 	slog.Info("adopted", "volume", s.id, "member", p.Identity().Member, "pid", p.pid)
 	p.needsPermit = a.seals.lost || a.notes.lost || a.floors.file.lost
 	a.locked(func() { s.service.adopt() })
@@ -250,11 +253,4 @@ func memberOn(machine orchestrator.MachineDir, pid int) (member.Config, bool) {
 	c.Bind(flags)
 	err = flags.Parse(args[2:])
 	return c, err == nil && validID(c.Identity.Volume) && c.Volume == machine.Volume(c.Identity.Volume)
-}
-
-// sameProgram is true unless two files are known to differ. An upgrade puts a new file in the old one's place.
-func sameProgram(a, b string) bool {
-	first, err := os.Stat(a)
-	second, other := os.Stat(b)
-	return err != nil || other != nil || os.SameFile(first, second)
 }

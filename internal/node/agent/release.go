@@ -10,7 +10,7 @@ import (
 
 // tellReleases names the members' releases too, since a member outlives the agent that started it.
 func (a *agent) tellReleases(context.Context, rpc.None) (api.Releases, error) {
-	all := api.Releases{Own: fleet.NewestVersion, FleetVersion: a.policy.fleetVersion(), Members: map[fleet.VolumeID]*fleet.Version{}}
+	all := api.Releases{Own: fleet.NewestVersion, FleetVersion: a.policy.fleetVersion(), Programs: a.programs.now(), Members: map[fleet.VolumeID]*fleet.Version{}}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for id, s := range a.slots {

@@ -68,7 +68,8 @@ func (a *agent) hint(s *slot) api.VolumeHint {
 	}
 	if p := s.proc; p != nil {
 		h.Bytes, h.Latency = p.state.Bytes, max(p.state.Latency, p.lateness())
-		h.Lagging, h.Barred, h.Tuning = p.state.Lagging, p.state.Corrupt || p.state.Barred, p.Tuning
+		h.Lagging, h.Barred = p.state.Lagging, p.state.Corrupt || p.state.Barred
+		a.describeProgram(p, &h)
 		h.Frozen, h.Busy = p.frozen || p.state.Frozen, p.effort.Busy(time.Now())
 		if time.Since(p.heard) < silentAfter {
 			h.Serving, h.Leads, h.NoSpace = p.state.Serving(id.Member) && !h.Frozen, p.state.Leader == id.Member, p.state.NoSpace

@@ -98,11 +98,12 @@ func (a *agent) start(s *slot, permit message.Permit) (*process, error) {
 	if api.Now().Sub(api.Uptime(s.prefetched.Load())) > warmFor {
 		go prefetch(s)
 	}
-	p, err := spawn(a.Binary, config, a.logPath(s.id))
+	p, err := spawn(a.binaryFor(s.id), config, a.logPath(s.id))
 	if err != nil {
 		return nil, err
 	}
 	a.confine(s, p)
+	a.noteProgram(p)
 	a.reached("start: spawned")
 	p.dir.Store(&v.dir)
 	a.supervise(s, p, false)
@@ -286,12 +287,14 @@ func (a *agent) restartNow(ctx context.Context, permit message.Permit) (none rpc
 	} else if p.Starts != permit.Starts {
 		return none, fleet.Refuse(fleet.Mismatch, "member %s is at start %d, not %d", id.Member, p.Starts, permit.Starts)
 	}
+	var tuning fleet.Tuning
 	a.locked(func() {
-		if s := a.slots[id.Volume]; s != nil && s.proc == p && s.watch != nil && s.watch.Tuning != permit.Tuning {
+		tuning = a.tuningOf(p)
+		if s := a.slots[id.Volume]; s != nil && s.proc == p && s.watch != nil && (s.watch.Tuning != permit.Tuning || tuning.Outdated) {
 			s.watch.Tuning, s.crashes = permit.Tuning, 0 // a row of new specs is no crash loop
 		}
 	})
-	if p.Tuning != permit.Tuning { // nothing is wrong with it, so it can move its clients off first
+	if tuning != permit.Tuning { // nothing is wrong with it, so it can move its clients off first
 		slog.Info("stopping the member for new settings", "volume", id.Volume)
 		p.askToEnd()
 	} else {

@@ -163,6 +163,11 @@ func (o *Operators) RaiseLeaseBound(ctx context.Context, bound api.LeaseBound) e
 	return err
 }
 
+// ReadStaging asks which clusters a rollout holds on the last release.
+func (o *Operators) ReadStaging(ctx context.Context) (fleet.StagingCopy, error) {
+	return ask(ctx, o, "", askTimeout/3, api.ReadStaging, rpc.None{})
+}
+
 // Signer gets certificates for the member on a volume, or for the agent itself if that is zero.
 func (o *Operators) Signer(of message.VolumeRef) pki.Signer {
 	return func(ctx context.Context, publicKey []byte) (signed pki.Signed, err error) {

@@ -140,6 +140,8 @@ type LeaseGrant struct {
 	// Revoked is whom the agent and its members must turn away.
 	Revoked pki.Revoked      `json:"revoked,omitempty"`
 	Policy  fleet.PolicyCopy `json:"policy,omitzero"`
+	// Rollout is the revision of the ledger's rollout, or zero if it has never had one.
+	Rollout int64 `json:"rollout,omitzero"`
 }
 
 // SignRequest asks for a certificate.

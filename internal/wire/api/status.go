@@ -51,6 +51,8 @@ type Status struct {
 	Outdated int    `json:"outdated,omitempty"`
 	// Upgrade has the fleet's version, and what that waits for if it is behind. It may be some seconds old.
 	Upgrade *Upgrade `json:"upgrade,omitempty"`
+	// Rollout is set while one is under way. It lacks the clusters and the machines.
+	Rollout *client.Rollout `json:"rollout,omitempty"`
 	// FailedUpgrades is as in Overview.
 	FailedUpgrades []fleet.ClusterName `json:"failedUpgrades,omitempty"`
 	// Unproved are those that still serve, though a rebuilt ledger can't prove their state and gives them no new lease.

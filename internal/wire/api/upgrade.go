@@ -24,6 +24,8 @@ type Releases struct {
 	FleetVersion fleet.Version `json:"fleetVersion"`
 	// Members has an agent's running members. The release is nil for one that has yet to answer it.
 	Members map[fleet.VolumeID]*fleet.Version `json:"members,omitzero"`
+	// Programs are an agent's.
+	Programs *Programs `json:"programs,omitzero"`
 	// Gateways has those that have lately called an operator.
 	Gateways map[string]GatewayCall `json:"gateways,omitzero"`
 }
@@ -40,6 +42,8 @@ type FinishRequest struct {
 	To fleet.Version `json:"to"`
 	// ConfirmedStopped is the person's word that the parts which don't answer are off.
 	ConfirmedStopped bool `json:"confirmedStopped,omitzero"`
+	// Present is set if the caller means whichever upgrade is under way. It then ends a rollout even if the version stays as it is.
+	Present bool `json:"present,omitzero"`
 }
 
 // Upgrade is how far the fleet has come towards the release of the operator that answers.

@@ -91,6 +91,10 @@ func Start(t testing.TB, changes ...func(*api.Setup)) *Bed {
 	deps.BackUp, deps.Callers = b.world.backUp, new(admin.Callers)
 	deps.Upgrade = &upgrade.Watch{Self: "op0", Ledger: b.Store, Scheduler: b.world, Agents: deps.Agents}
 	deps.Meter = &meter.Meter{Store: b.Store, Agents: deps.Agents, World: unmetered{}}
+	deps.Sight = func(time.Time) detect.Sight {
+		return func(fleet.MachineID, fleet.VolumeID) (none detect.Sighting) { return none }
+	}
+	deps.Steerer = &upgrade.Steerer{Store: b.Store, Watch: deps.Upgrade, Sight: deps.Sight}
 	b.Server = admin.Mount(mux, deps)
 	metrics := admin.Metrics(deps)
 	mux.Handle("/metrics", metrics)

@@ -61,10 +61,7 @@ func (h smallHosts) reviveOverADeletedNamesake(port int) {
 	})
 	h.turnOff()
 	mark := filepath.Join(h.store, "requorum-store.txt")
-	records, _ := filepath.Glob(filepath.Join(h.store, "shop", "*.record"))
-	require.Len(h.t, records, 1)
-	first, err := os.ReadFile(records[0])
-	require.NoError(h.t, err)
+	forgetDeletion := h.noteRecords()
 	h.run("delete", "shop", "--destroy-data", "--no-backup", "--confirm-stopped")
 	h.awaitNone()
 	h.eventually(func(t *assert.CollectT) {
@@ -73,14 +70,10 @@ func (h smallHosts) reviveOverADeletedNamesake(port int) {
 	})
 	h.run("delete", "shop", "--destroy-data", "--no-backup", "--confirm-stopped")
 	h.awaitNone()
-	h.eventually(func(t *assert.CollectT) {
-		deletions, _ := filepath.Glob(filepath.Join(h.store, "shop", "*.deleted"))
-		require.Len(t, deletions, 2)
-	})
+	h.awaitTold(2)
 	// The store was down for the first deletion.
 	h.stop[h.operator]()
-	require.NoError(h.t, os.WriteFile(records[0], first, 0o600))
-	require.NoError(h.t, os.Remove(strings.TrimSuffix(records[0], ".record")+".deleted"))
+	forgetDeletion()
 	require.NoError(h.t, os.Remove(mark))
 	require.NoError(h.t, os.Rename(h.store, h.store+".away"))
 	// An empty store stands in for it, since no cluster goes on without one.

@@ -24,7 +24,9 @@ func TestAClusterThatServedInALaterOnesPlaceTakesNoWrites(t *testing.T) {
 	h.putBackAfter(func() {
 		h.deleteShop()
 		h.create()
-		path = filepath.Join(h.store, "shop", string(h.shopUID())+".record")
+		records := h.journalEntries(h.shopUID(), "record")
+		require.NotEmpty(t, records)
+		path = records[len(records)-1]
 	})
 	later, err := os.ReadFile(path)
 	require.NoError(t, err)

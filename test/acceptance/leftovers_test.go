@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/backup"
 	"requorum/internal/platform/hosts"
@@ -141,11 +143,7 @@ func TestNothingReturnsOfTwoNamesakesThatWereBothDeleted(t *testing.T) {
 	t.Parallel()
 	h := onSmallHosts(t, 8000)
 	h.create()
-	records, err := filepath.Glob(filepath.Join(h.store, "shop", "*.record"))
-	require.NoError(t, err)
-	require.Len(t, records, 1)
-	record, err := os.ReadFile(records[0])
-	require.NoError(t, err)
+	forgetDeletion := h.noteRecords()
 	rows := h.savedRows()
 	for _, again := range []bool{true, false} {
 		h.run("delete", "shop", "--destroy-data", "--no-backup")
@@ -156,8 +154,7 @@ func TestNothingReturnsOfTwoNamesakesThatWereBothDeleted(t *testing.T) {
 	// The store never heard of the first deletion, and the operator's list of volumes is from before it.
 	h.awaitTold(2)
 	h.stop[h.operator]()
-	require.NoError(t, os.Remove(strings.TrimSuffix(records[0], ".record")+".deleted"))
-	require.NoError(t, os.WriteFile(records[0], record, 0o600))
+	forgetDeletion()
 	require.NoError(t, os.WriteFile(filepath.Join(h.operator, "hosts.json"), rows, 0o600))
 
 	h.rebuild()
@@ -174,9 +171,35 @@ func TestNothingReturnsOfTwoNamesakesThatWereBothDeleted(t *testing.T) {
 // awaitTold returns once the store has heard of so many deletions of shop.
 func (h smallHosts) awaitTold(deletions int) {
 	h.eventually(func(t *assert.CollectT) {
-		told, _ := filepath.Glob(filepath.Join(h.store, "shop", "*.deleted")) // the pattern is valid
-		require.Len(t, told, deletions)
+		uids := map[string]bool{}
+		for _, path := range h.journalEntries("", "deleted") {
+			uid, _, _ := strings.Cut(filepath.Base(path), ".")
+			uids[uid] = true
+		}
+		require.Len(t, uids, deletions)
 	})
+}
+
+// journalEntries returns the files of one kind in the journal of a cluster named shop, in order. With no UID, it returns those of all.
+func (h smallHosts) journalEntries(uid fleet.ClusterUID, kind string) []string {
+	paths, _ := filepath.Glob(filepath.Join(h.store, "shop", string(uid)+"*."+kind)) // the pattern is valid
+	return paths
+}
+
+// noteRecords returns a function that leaves the store with shop's records as they are now, and with no word that it is gone.
+func (h smallHosts) noteRecords() (forgetDeletion func()) {
+	uid := h.shopUID()
+	earlier := h.journalEntries(uid, "record")
+	require.NotEmpty(h.t, earlier)
+	return func() {
+		gone := h.journalEntries(uid, "deleted")
+		require.NotEmpty(h.t, gone)
+		for _, path := range append(gone, h.journalEntries(uid, "record")...) {
+			if !slices.Contains(earlier, path) {
+				require.NoError(h.t, os.Remove(path))
+			}
+		}
+	}
 }
 
 func TestTheStoreLearnsOfADeletionThatItWasDownFor(t *testing.T) {

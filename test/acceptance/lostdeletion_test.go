@@ -43,8 +43,5 @@ func TestADeletionOutlivesEveryOperatorsDiskThoughTheStoreWasDown(t *testing.T) 
 
 	h.rebuild()
 	require.Empty(t, report[[]message.Summary](t, h.user, "list"))
-	h.eventually(func(t *assert.CollectT) {
-		told, _ := filepath.Glob(filepath.Join(h.store, "shop", "*.deleted")) // the pattern is valid
-		require.Len(t, told, 1)
-	})
+	h.awaitTold(1)
 }

@@ -41,11 +41,11 @@ func (o *Operator) keepDeletion(ctx context.Context, r ledger.Record) error {
 	return nil
 }
 
-// withdrawDeletion removes the store's notes of a cluster's deletion, if this ledger keeps it. Each is then a former
+// withdrawDeletion takes back the store's notes of a cluster's deletion, if this ledger keeps it. Each is then a former
 // site's or a lost ledger's, and would keep the cluster from being restored.
 func (o *Operator) withdrawDeletion(ctx context.Context, c fleet.Cluster) error {
 	notes, err := o.backups.DeletionNotes(ctx, backup.Cluster{Name: c.Spec.Name, UID: c.UID})
-	if notes == (backup.DeletionNotes{}) || err != nil {
+	if !notes.Ordered && !notes.Gone || err != nil {
 		return err
 	}
 	r, err := o.store.Get(ctx, c.Spec.Name) // after the note, so that it can't be this ledger's own

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/journal"
 	"requorum/internal/core/message"
 	"requorum/internal/core/reconcile"
 	"requorum/internal/node/agent"
@@ -67,7 +68,7 @@ func (w *world) tellStore(tell reconcile.TellStore) error {
 	} else if w.storeDown > 0 {
 		return errNoStore
 	}
-	w.announcement = &fleet.RecordCopy{Fleet: fleetID, Version: int64(tell.Next.Version), Record: tell.Next.Cluster}
+	w.told = w.told.with(journal.Record, fleet.RecordCopy{Fleet: fleetID, Version: int64(tell.Next.Version), Record: tell.Next.Cluster})
 	w.truth.announced = max(w.truth.announced, tell.Next.Opened)
 	if strike := w.hearsay.onceTold; strike != nil {
 		w.hearsay.onceTold = nil

@@ -228,7 +228,7 @@ func lateDelete(w *world, leader *process) {
 				w.stop(d)
 				w.destroy(d)
 			}
-			w.backup, w.archived = nil, nil
+			w.backup, w.archived, w.told = nil, nil, nil
 			loseLedger(w, aim{})
 			w.traps = append(w.traps, &trap{"opened", 1, func(string, aim) {
 				if w.ledger.record.Origin.Source == retired.id {

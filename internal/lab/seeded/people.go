@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/journal"
 	"requorum/internal/core/plan"
 )
 
@@ -47,15 +48,13 @@ func (w *world) askOnce(p *process, write bool, answered func()) {
 type backup struct {
 	fleet.Backup
 	generation fleet.Generation
-	// copy is the record that the store has beside it.
-	copy *fleet.RecordCopy
 }
 
 func (w *world) takeBackup() {
 	if p := pick(w, w.processes); p != nil && w.mix.backups {
 		p.serve(false, func(e *entry) {
-			w.announcement = nil // the store has one copy of the record
-			w.backup = &backup{fleet.Backup{Key: fmt.Sprint(e.number), Applied: e.Position, Revision: e.revision}, p.id.Generation(), new(w.ledger.copy())}
+			w.told = w.told.with(journal.Record, w.ledger.copy())
+			w.backup = &backup{fleet.Backup{Key: fmt.Sprint(e.number), Applied: e.Position, Revision: e.revision}, p.id.Generation()}
 			if g := w.ledger.record.Baseless; g != 0 && g <= p.id.Generation() && w.ledger.down == 0 {
 				w.decideOn(plan.BaseStored{UID: w.ledger.record.UID, Baseless: g})
 			}

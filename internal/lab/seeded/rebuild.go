@@ -52,7 +52,7 @@ var overrideErased = fault{"override erased", func(w *world, at aim) bool {
 		w.destroy(d)
 	}
 	if w.chance(0.5) { // the store is emptied too
-		w.backup, w.archived, w.announcement = nil, nil, nil
+		w.backup, w.archived, w.told = nil, nil, nil
 	}
 	return loseLedger(w, at)
 }}
@@ -198,12 +198,12 @@ func (w *world) voidCalls() {
 func (w *world) survey(from host) restate.Findings {
 	found := restate.Findings{Name: "c", Fleet: fleetID, StoreUnread: w.storeDown > 0}
 	if b := w.backup; b != nil && !found.StoreUnread {
-		found.Stored = []restate.Stored{{UID: uid, Copy: b.copy, Newest: &b.Backup}}
+		found.Stored = []restate.Stored{{UID: uid, Newest: &b.Backup}}
 	}
 	if bound := w.tenantLeases.storedBound; bound != 0 && !found.StoreUnread {
 		found.LeaseBounds = map[fleet.ClusterUID]time.Duration{uid: bound}
 	}
-	if c := w.announcement; c != nil && !found.StoreUnread {
+	if c := w.hearsay.addTo(w.told).decided(); c != nil && !found.StoreUnread {
 		if found.Stored == nil {
 			found.Stored = []restate.Stored{{UID: uid}}
 		}

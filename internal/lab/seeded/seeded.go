@@ -59,8 +59,8 @@ type world struct {
 	backup    *backup
 	// archived is the last entry in the store's archive.
 	archived *entry
-	// announcement is the copy of the record that an override left in the store, if no backup has since.
-	announcement *fleet.RecordCopy
+	// told is the cluster's journal in the store.
+	told storedJournal
 	// storeDown keeps a rebuild from reading the backup, and an override from opening.
 	storeDown    int
 	upkeep       upkeep

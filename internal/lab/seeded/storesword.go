@@ -6,6 +6,7 @@ import (
 
 	"requorum/internal/control/ledger/restate"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/journal"
 	"requorum/internal/core/plan"
 )
 
@@ -84,13 +85,15 @@ func loseUnheard(w *world, leader *process, diskLeft bool) {
 	})
 }
 
-func (h hearsay) amend(found restate.Findings, machines []*machine) restate.Findings {
-	if h.deletion != nil && !found.StoreUnread {
-		if found.Stored == nil {
-			found.Stored = []restate.Stored{{UID: uid}}
-		}
-		found.Stored[0].Copy = h.deletion
+// addTo returns the journal as the other copy of the fleet has left it.
+func (h hearsay) addTo(told storedJournal) storedJournal {
+	if h.deletion == nil {
+		return told
 	}
+	return told.with(journal.Deleted, *h.deletion)
+}
+
+func (h hearsay) amend(found restate.Findings, machines []*machine) restate.Findings {
 	if h.end.Index != 0 && !found.StoreUnread {
 		if found.Stored == nil {
 			found.Stored = []restate.Stored{{UID: uid}}

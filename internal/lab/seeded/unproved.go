@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/journal"
 )
 
 // Blows and a check for what changes while a record is unproved (rules 10 and 16).
@@ -115,8 +116,8 @@ func returnLost(w *world, leader *process) {
 // loseUnopened loses the ledger after an override's decision, and brings back the majority that it gave up.
 func loseUnopened(w *world, leader *process) {
 	was := w.watchLedger()
-	if w.backup == nil && w.announcement == nil && was.Record.Phase == fleet.Open {
-		w.announcement = &was // as a new cluster's first record is stored
+	if len(w.told) == 0 && was.Record.Phase == fleet.Open {
+		w.told = w.told.with(journal.Record, was) // as a new cluster's first record is stored
 	}
 	mend := w.hideMajority(leader)
 	w.at(pick(w, []string{"certified", "swapped", "booted", "changed"}), func() {

@@ -6,22 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"requorum/internal/core/evidence"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/journal"
 )
 
-// A lost fleet has no ledger, so the store itself says what a restore must know of each cluster. These objects
-// follow CLUSTER/UID, as its record does, and outlast its backups.
+// A lost fleet has no ledger, so the store itself says what a restore must know of each cluster. These notes
+// follow CLUSTER/UID, as its journal does, and outlast its backups.
 const (
-	// beganInfix and a generation name the record with which a history opened. That names the history's base.
-	beganInfix = ".began-"
-	// specSuffix names the record as of its last change of spec, or lapse. It must not replace the one that rule 16 rests on.
-	specSuffix = ".spec"
 	// succeedsName says whose place the cluster was to take, and how far that one had come.
 	succeedsName = ".succeeds-%x-%x-of-%s"
 	// acceptsInfix and a UID say whose clients keep their certificates.
@@ -29,23 +24,6 @@ const (
 	// erasedSuffix says that a person has had its backups removed.
 	erasedSuffix = ".erased"
 )
-
-var copyName = regexp.MustCompile(`^\.(record|deleted|spec|began-\d+)$`)
-
-// PutBeginning keeps the record of a generation that is about to open a history on a snapshot or a bridge.
-func (s *Store) PutBeginning(ctx context.Context, c fleet.RecordCopy) error {
-	return s.putCopy(ctx, c, fmt.Sprintf("%s%d", beganInfix, c.Record.Opened))
-}
-
-// PutSpec keeps a cluster's present spec, and any order to delete it.
-func (s *Store) PutSpec(ctx context.Context, c fleet.RecordCopy) error {
-	if r := c.Record; r.Deleting && !r.Inherited {
-		if err := s.writeIfMarked(ctx, Cluster{r.Spec.Name, r.UID}.keyWith(orderSuffix), []byte("Its deletion was ordered.\n")); err != nil {
-			return err
-		}
-	}
-	return s.putCopy(ctx, c, specSuffix)
-}
 
 // NoteSuccession says that a cluster which ends at a position is being restored under a new UID.
 func (s *Store) NoteSuccession(ctx context.Context, c Cluster, end fleet.Position, by fleet.ClusterUID) error {
@@ -71,25 +49,10 @@ func (s *Store) Accepted(ctx context.Context, c Cluster) (fleet.ClusterUID, erro
 // Account is what the store has been told of a cluster.
 type Account struct {
 	Cluster
-	// Records has each copy that is sound and not void, the oldest first.
-	Records []fleet.RecordCopy
-	// Deleted is when the store heard of its deletion, or zero.
-	Deleted time.Time
-	Erased  bool
-	// KnowsSpec is false if the spec may have changed since the last record, as under release ddde32ba.
-	KnowsSpec bool
+	journal.Account
+	Erased bool
 
-	// hasBeginning is set if its very first opening was noted, and so any cluster that it succeeds was.
-	hasBeginning bool
-	succeeds     map[fleet.ClusterUID]fleet.Position
-}
-
-// Last returns the newest record, or nil.
-func (a Account) Last() *fleet.RecordCopy {
-	if len(a.Records) == 0 {
-		return nil
-	}
-	return &a.Records[len(a.Records)-1]
+	succeeds map[fleet.ClusterUID]fleet.Position
 }
 
 // Account reads one. With ErrSomeUnread it has the rest.
@@ -100,32 +63,14 @@ func (s *Store) Account(ctx context.Context, c Cluster) (_ Account, unread error
 		return a, fmt.Errorf("list the records of %s: %w", c.Name, err)
 	}
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
-		suffix := strings.TrimPrefix(key, c.keyWith(""))
 		var end fleet.Position
 		var of fleet.ClusterUID
-		if _, err := fmt.Sscanf(suffix, succeedsName, &end.Term, &end.Index, &of); err == nil {
+		if _, err := fmt.Sscanf(strings.TrimPrefix(key, c.keyWith("")), succeedsName, &end.Term, &end.Index, &of); err == nil {
 			a.succeeds[of] = end
 		}
-		if a.Erased = a.Erased || suffix == erasedSuffix; !copyName.MatchString(suffix) {
-			continue
-		}
-		found, err := readChecked(ctx, s, key, fleet.ParseRecordCopy)
-		if err != nil {
-			unread = fmt.Errorf("%w: %s: %w", ErrSomeUnread, key, err)
-		}
-		if a.Deleted.IsZero() && (suffix == deletionSuffix || found != nil && found.Record.Deleting) {
-			a.Deleted = objects[key].ModTime
-		}
-		if found != nil {
-			a.Records = append(a.Records, *found)
-			a.KnowsSpec = a.KnowsSpec || suffix == specSuffix
-			a.hasBeginning = a.hasBeginning || strings.HasPrefix(suffix, beganInfix) && len(found.Record.Openings) <= 1
-		}
 	}
-	a.Records = withoutLapsed(a.Records)
-	slices.SortStableFunc(a.Records, func(x, y fleet.RecordCopy) int {
-		return cmp.Or(cmp.Compare(x.Version, y.Version), cmp.Compare(x.Record.Opened, y.Record.Opened))
-	})
+	a.Erased = objects[c.keyWith(erasedSuffix)] != nil
+	a.Account, unread = s.replay(ctx, c, objects)
 	return a, unread
 }
 

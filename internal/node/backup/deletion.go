@@ -4,43 +4,48 @@ import (
 	"context"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/journal"
 )
 
-// orderSuffix names the note that a deletion was ordered, which no late upload of an earlier spec can replace.
-const orderSuffix = ".deleting"
-
-// orderedDeleted reports whether a cluster has that note, or its stored spec is that of a deletion, which is all that an earlier release leaves.
-func (s *Store) orderedDeleted(ctx context.Context, c Cluster, objects listing) (bool, error) {
-	if objects[c.keyWith(orderSuffix)] != nil {
-		return true, nil
-	} else if objects[c.keyWith(specSuffix)] == nil {
-		return false, nil
-	}
-	told, err := readChecked(ctx, s, c.keyWith(specSuffix), fleet.ParseRecordCopy)
-	return told != nil && told.Record.Deleting, err
+// DeletionNotes says whether the store has been told that a cluster's deletion was ordered, and that it is gone.
+type DeletionNotes struct {
+	Ordered, Gone bool
+	// entries are those that showed it.
+	entries []journal.Entry
 }
 
-// DeletionNotes says whether the store has a note that a cluster's deletion was ordered, and one that it is gone.
-type DeletionNotes struct{ Ordered, Gone bool }
-
-// DeletionNotes looks for both in one listing.
+// DeletionNotes looks for both in one listing, and reads no entry.
 func (s *Store) DeletionNotes(ctx context.Context, c Cluster) (DeletionNotes, error) {
-	objects, err := s.objects(ctx, c.keyWith(".delet"))
-	return DeletionNotes{Ordered: objects[c.keyWith(orderSuffix)] != nil, Gone: objects[c.keyWith(deletionSuffix)] != nil}, err
+	entries, err := s.listJournal(ctx, c)
+	told := journal.Replay(entries)
+	return DeletionNotes{told.Ordered, told.Gone, entries}, err
 }
 
-// WithdrawDeletion removes those notes of a cluster that lives on. Its record replaces the one that it is gone.
+// WithdrawDeletion takes those notes back, for a cluster that lives on. In a journal, it leaves any deletion that the
+// store has been told of since.
 func (s *Store) WithdrawDeletion(ctx context.Context, living fleet.RecordCopy, notes DeletionNotes) error {
-	c := Cluster{living.Record.Spec.Name, living.Record.UID}
-	var keys []string
+	c := clusterIn(living)
 	if notes.Gone {
 		if err := s.PutRecordCopy(ctx, living); err != nil {
 			return err
 		}
-		keys = append(keys, c.keyWith(deletionSuffix))
 	}
-	if notes.Ordered {
-		keys = append(keys, c.keyWith(orderSuffix))
+	if !isJournalled(living, notes.entries) {
+		return s.withdrawAsRelease01(ctx, notes)
+	}
+	text, err := living.Encode()
+	if err != nil {
+		return err
+	}
+	return s.addEntry(ctx, c.entryKey(journal.Heading{Number: journal.Next(notes.entries), Version: living.Version, Kind: journal.Kept}, text), text)
+}
+
+func (s *Store) withdrawAsRelease01(ctx context.Context, notes DeletionNotes) error {
+	var keys []string
+	for _, e := range journal.Standing(notes.entries) {
+		if e.IsOfDeletion() {
+			keys = append(keys, e.Key)
+		}
 	}
 	return s.remove(ctx, keys...)
 }

@@ -11,45 +11,7 @@ import (
 	"requorum/internal/core/fleet"
 )
 
-// recordCopySuffix follows CLUSTER/UID. The copy lies beside the cluster's backups and not among them,
-// so that it outlasts them.
-const recordCopySuffix = ".record"
-
-// deletionSuffix takes its place for the last record of a deleted cluster, which no late upload of an earlier one can then replace.
-const deletionSuffix = ".deleted"
-
 func (c Cluster) keyWith(suffix string) string { return strings.TrimSuffix(c.prefix(), "/") + suffix }
-
-// cutCopySuffix returns the UID in the name of either.
-func cutCopySuffix(name string) (uid string, isCopy bool) {
-	if uid, isCopy = strings.CutSuffix(name, deletionSuffix); isCopy {
-		return uid, true
-	}
-	return strings.CutSuffix(name, recordCopySuffix)
-}
-
-// PutRecordCopy keeps a copy of a cluster's record, for a ledger that has to be rebuilt.
-func (s *Store) PutRecordCopy(ctx context.Context, c fleet.RecordCopy) error {
-	return s.putCopy(ctx, c, recordCopySuffix)
-}
-
-// PutDeletion keeps the last record of a cluster that is gone.
-func (s *Store) PutDeletion(ctx context.Context, c fleet.RecordCopy) error {
-	return s.putCopy(ctx, c, deletionSuffix)
-}
-
-func (s *Store) putCopy(ctx context.Context, c fleet.RecordCopy, suffix string) error {
-	if r := c.Record; r.Inherited && r.Deleting {
-		return s.noteDeclined(ctx, c.Fleet, Cluster{r.Spec.Name, r.UID})
-	} else if r.Inherited { // that UID's objects are another fleet's
-		return nil
-	}
-	text, err := c.Encode()
-	if err != nil {
-		return err
-	}
-	return s.writeIfMarked(ctx, Cluster{c.Record.Spec.Name, c.Record.UID}.keyWith(suffix), text)
-}
 
 // writeIfMarked writes nothing under a mount that is missing.
 func (s *Store) writeIfMarked(ctx context.Context, key string, text []byte) error {
@@ -107,28 +69,19 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 	}
 	var all []Holding
 	for _, c := range archived {
-		h := Holding{Cluster: c, LeaseBound: objects.leaseBound(c), Behind: s.behind(ctx, c, objects)}
-		if h.Deleting, err = s.orderedDeleted(ctx, c, objects); err != nil {
+		h, err := s.holding(ctx, c, objects)
+		if err != nil {
 			return nil, err
 		}
 		all = append(all, h)
 	}
 	for _, uid := range uids {
-		h := Holding{Cluster: Cluster{name, uid}, LeaseBound: objects.leaseBound(Cluster{name, uid})}
-		h.Behind = s.behind(ctx, h.Cluster, objects)
-		if h.Copy, err = s.lastCopy(ctx, h.Cluster, objects); err != nil {
-			return nil, err
-		}
-		if h.Copy, err = s.unlessLapsed(ctx, h.Cluster, objects, h.Copy); err != nil {
+		h, err := s.holding(ctx, Cluster{name, uid}, objects)
+		if err != nil {
 			return nil, err
 		}
 		if h.Newest, err = s.Newest(ctx, h.Cluster); err != nil {
 			if h.unread = objects.highestIndex(h.Cluster); h.Copy == nil || !h.Copy.Record.Deleting || h.unread == 0 {
-				return nil, err
-			}
-		}
-		if h.Copy == nil || !h.Copy.Record.Deleting {
-			if h.Deleting, err = s.orderedDeleted(ctx, h.Cluster, objects); err != nil {
 				return nil, err
 			}
 		}
@@ -138,6 +91,14 @@ func (s *Store) Holdings(ctx context.Context, name fleet.ClusterName) ([]Holding
 		all = append(all, h)
 	}
 	return all, nil
+}
+
+// holding has what a cluster's journal and notes say, and nothing yet of its snapshots.
+func (s *Store) holding(ctx context.Context, c Cluster, objects listing) (Holding, error) {
+	told, _ := s.replay(ctx, c, objects) // Undecided is set if an unread entry matters here
+	h := Holding{Cluster: c, Copy: told.Decided, LeaseBound: objects.leaseBound(c), Behind: s.behind(ctx, c, objects)}
+	h.Deleting = told.Ordered && (h.Copy == nil || !h.Copy.Record.Deleting)
+	return h, told.Undecided
 }
 
 func (s *Store) historyOf(ctx context.Context, h Holding, objects listing) (fleet.Revision, error) {
@@ -150,25 +111,6 @@ func (s *Store) historyOf(ctx context.Context, h Holding, objects listing) (flee
 		return 0, err
 	}
 	return stored.History, nil
-}
-
-// lastCopy prefers the deletion. If that can't be read, a record which says the same will do.
-func (s *Store) lastCopy(ctx context.Context, c Cluster, objects listing) (last *fleet.RecordCopy, unread error) {
-	if key := c.keyWith(deletionSuffix); objects[key] != nil {
-		last, unread = readChecked(ctx, s, key, fleet.ParseRecordCopy)
-	}
-	if last != nil || objects[c.keyWith(recordCopySuffix)] == nil {
-		return last, unread
-	}
-	last, err := s.recordCopy(ctx, c)
-	if unread != nil && (last == nil || !last.Record.Deleting) {
-		return nil, unread
-	}
-	return last, err
-}
-
-func (s *Store) recordCopy(ctx context.Context, c Cluster) (*fleet.RecordCopy, error) {
-	return readChecked(ctx, s, c.keyWith(recordCopySuffix), fleet.ParseRecordCopy)
 }
 
 // readChecked returns nil for an object that is damaged each time that it is read.

@@ -32,7 +32,7 @@ func TestEveryCallToAStoreThatHangsFails(t *testing.T) {
 		"list":    second(s.History(ctx, c, nil)),
 		"folders": second(s.folders(ctx, archiveTop)),
 		"exists":  second(s.StillHas(ctx, c, Chain{Base: fleet.Backup{Key: "k"}})),
-		"read":    second(s.recordCopy(ctx, c)),
+		"read":    second(s.readAll(ctx, "k")),
 		"fetch":   s.Fetch(ctx, fleet.Backup{Key: "k"}, path),
 		"ranges":  s.Fetch(ctx, fleet.Backup{Key: "k", Bytes: rangedBytes}, path),
 		"write":   s.write(ctx, "k", []byte("v")),

@@ -78,6 +78,7 @@ func contract(t *testing.T, s *Store) {
 		require.NoError(t, err)
 		require.Empty(t, held)
 	})
+	t.Run("a journal goes on from an earlier release's records", func(t *testing.T) { liveOneLife(t, s, 4) })
 	t.Run("an object is created once", func(t *testing.T) { onceContract(t, s) })
 	t.Run("a part of an archive is listed and deleted", func(t *testing.T) { spanContract(t, s) })
 	t.Run("an object is read in ranges", func(t *testing.T) { rangesContract(t, s) })

@@ -104,7 +104,7 @@ func (r *Remains) compareWith(other Account) {
 		if r.Ending.Last.Compare(end) <= 0 {
 			r.Successor = other.UID
 		}
-	} else if !other.hasBeginning && last.Record.History != 0 && (own == nil || own.Fleet != last.Fleet && !r.firstOpened().After(other.firstOpened())) {
+	} else if !other.KnowsFirstOpening && last.Record.History != 0 && (own == nil || own.Fleet != last.Fleet && !r.firstOpened().After(other.firstOpened())) {
 		r.PossibleSuccessor = other.UID
 	}
 }

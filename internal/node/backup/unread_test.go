@@ -106,11 +106,11 @@ func TestEitherRecordShowsADeletion(t *testing.T) {
 		return (&balking{unreadable: c.keyWith(suffix)}).over(t, s).Holdings(t.Context(), c.Name)
 	}
 	require.NoError(t, s.PutRecordCopy(t.Context(), live))
-	_, err := without(deletionSuffix)
+	_, err := without(".deleted")
 	require.ErrorContains(t, err, "access denied")
 
 	require.NoError(t, s.PutRecordCopy(t.Context(), last))
-	for _, suffix := range []string{deletionSuffix, recordCopySuffix} {
+	for _, suffix := range []string{".deleted", ".record"} {
 		holdings, err := without(suffix)
 		require.NoError(t, err)
 		require.True(t, holdings[0].Copy.Record.Deleting)

@@ -1,7 +1,6 @@
-package backup
+package journal
 
 import (
-	"context"
 	"slices"
 
 	"requorum/internal/core/fleet"
@@ -22,16 +21,4 @@ func withoutLapsed(all []fleet.RecordCopy) []fleet.RecordCopy {
 	return slices.DeleteFunc(slices.Clone(all), func(announced fleet.RecordCopy) bool {
 		return slices.ContainsFunc(all, func(later fleet.RecordCopy) bool { return voids(later, announced) })
 	})
-}
-
-// unlessLapsed returns a cluster's last copy, or else the record beside its spec if that voids it.
-func (s *Store) unlessLapsed(ctx context.Context, c Cluster, objects listing, last *fleet.RecordCopy) (*fleet.RecordCopy, error) {
-	if last == nil || last.Record.Deleting || last.Record.Origin.Kind() != fleet.NewHistory || objects[c.keyWith(specSuffix)] == nil {
-		return last, nil
-	}
-	told, err := readChecked(ctx, s, c.keyWith(specSuffix), fleet.ParseRecordCopy)
-	if told != nil && voids(*told, *last) {
-		return told, nil
-	}
-	return last, err
 }

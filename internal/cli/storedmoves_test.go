@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/lab/bubble"
 	"requorum/internal/node/backup"
 	"requorum/internal/platform/hosts"
@@ -64,7 +65,7 @@ func testOnlyTheStoresOwnerNotesMovesAndOnlyAnOperatorConfirmsThem(t *testing.T)
 	require.NoError(t, err)
 	defer store.Close()
 	store.WriteAs(machine.Fleet, "production")
-	require.NoError(t, store.Claim(t.Context(), "It is the first."))
+	require.NoError(t, store.Claim(t.Context(), "It is the first.", fleet.Version02))
 
 	untrue := rpc.Moves{part.Operators[0]: {Host: emptyHost(1), At: 9}}
 	require.ErrorIs(t, putMoves(t.Context(), part, machine.Fleet, "rehearsal", untrue), backup.ErrNotOwner)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/lab/bubble"
 	"requorum/internal/lab/known"
 	"requorum/internal/platform/hosts"
@@ -32,7 +33,7 @@ func testAGatewayThatCannotReadTheStoreFindsOperatorsThatAllMoved(t *testing.T) 
 	moves, operator := rpc.Moves{part.Operators[0]: {Host: "127.0.0.1", At: 5}}, o.Credentials(pki.Operator, "op1")
 	go func() { _ = rpc.Serve(t.Context(), l, operator, movedOperator(moves)) }()
 	o.Backups.WriteAs(operator.Fleet, "production")
-	require.NoError(t, o.Backups.Claim(t.Context(), "It is the first."))
+	require.NoError(t, o.Backups.Claim(t.Context(), "It is the first.", fleet.Version02))
 	require.NoError(t, putMoves(t.Context(), part, operator.Fleet, "production", moves))
 	finds := func(p hosts.Part, gateway *pki.Credentials) bool {
 		seekOperators(p, gateway)(t.Context())

@@ -23,6 +23,8 @@
 - It allowed those 5 minutes for unmarked snapshots too. So it refused the claimer's own, if an agent of ddde32ba took one, and a rebuild from the archive stayed blocked. The wrong guess was that a former owner goes on for a minute, which holds only for segments.
 - A store that was too full for the note was not pruned. It is now, as after a failed upload: `TestAStoreThatTakesNoAgreementIsStillPruned`.
 
-**Open.** Unless the terms differ, an unmarked snapshot is taken if its time is after the claim. That takes a former owner whose clock is ahead, or one of 9e8158b, which never asks. Nothing in its record tells it from the claimer's own. Only the agent that restores checks, so `plan` and `restore` still point to a snapshot that is then refused, and an override from it does not open. To choose another base takes the agreement in every listing, which was not tried. An agent of an earlier release checks nothing. The expected failures are `TestAnUnmarkedSnapshotThatAFormerOwnerDatesAfterTheClaimIsRefused` and `TestASnapshotThatWouldBeRefusedIsNotOffered`.
+**Later.** An unmarked snapshot was still taken if its time was after the claim, since the claimer could have agents that mark nothing. Release 0.2 refuses such agents, so its agreement says that all of its snapshots are marked. And a claim now begins [a branch](../decisions/one-journal-and-branches.md), which leaves a late snapshot out of every listing.
+
+**Open.** A claim at version 0.1, or with the ledger down, begins no branch. Only the agent that restores checks then, so `plan` and `restore` still point to a snapshot that is refused, and an override from it does not open. The expected failure is `TestASnapshotThatWouldBeRefusedIsNotOffered`.
 
 **Tests.** `backup` `TestNoRestoreBeginsFromASnapshotThatAFormerOwnerLeft`, which was an expected failure and has four more cases, and `TestASnapshotThatNoFormerOwnerCanHaveLeftIsRestored`; `agent` `TestNoRestoreTakesASnapshotThatCameAfterTheComparison`.

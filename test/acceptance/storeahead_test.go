@@ -167,7 +167,7 @@ func TestASoundCopyThatClaimsTheStoreBeforeItsRebuildServesAgain(t *testing.T) {
 	owners, _ := filepath.Glob(filepath.Join(h.store, "~operators", "*", "owner-*")) // the pattern is valid
 	require.Len(t, owners, 1)
 	store.WriteAs(fleet.ID(filepath.Base(filepath.Dir(owners[0]))), "copy")
-	require.NoError(t, store.Claim(t.Context(), "the original is gone")) // as an operator does before it finds its ledger down
+	require.NoError(t, store.Claim(t.Context(), "the original is gone", fleet.Version02)) // as an operator does before it finds its ledger down
 	h.put(etcd, "unarchived")
 	h.stop[h.operator]()
 	h.turnOff()

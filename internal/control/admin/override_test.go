@@ -129,11 +129,11 @@ func testACopyTakesNoOverrideUntilItHasClaimedTheStore(t *testing.T) {
 		return string(reasonOf(call(t, bed, pki.Admin, api.GiveOverride, message.OverrideRequest{Cluster: "billing", Plan: "p-billing", Reason: "fire"})))
 	}
 	bed.Backups.WriteAs("fleet", "original")
-	require.NoError(t, bed.Backups.Claim(t.Context(), "it came first"))
+	require.NoError(t, bed.Backups.Claim(t.Context(), "it came first", fleet.Version02))
 	bed.Backups.WriteAs("fleet", "copy")
 	require.EqualValues(t, fleet.Mismatch, override())
 	require.Nil(t, bed.Record("billing").Override)
 
-	require.NoError(t, bed.Backups.Claim(t.Context(), "the original is gone"))
+	require.NoError(t, bed.Backups.Claim(t.Context(), "the original is gone", fleet.Version02))
 	require.Empty(t, override())
 }

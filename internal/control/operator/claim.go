@@ -30,7 +30,7 @@ func (o *Operator) claimStore(ctx context.Context, reason string) (none rpc.None
 	}
 	by := rpc.Caller(ctx)
 	slog.Warn("asked to claim the backup store", "by", by, "reason", reason)
-	if err := o.backups.Claim(ctx, fmt.Sprintf("%s claimed it: %q", by, reason)); err != nil {
+	if err := o.backups.Claim(ctx, fmt.Sprintf("%s claimed it: %q", by, reason), o.store.FleetVersion()); err != nil {
 		return none, err
 	}
 	o.store.ListChange(ctx, "", "claimed the backup store: "+reason)

@@ -46,7 +46,7 @@ func takeOver(t *testing.T) takenOver {
 	require.NoError(t, bed.Backups.PutSegment(t.Context(), takenCluster, &backup.Segment{Last: takenEnd, Revision: 9, At: time.Now()}, backup.Contents{}))
 	for _, installation := range []string{"original", "copy"} {
 		bed.Backups.WriteAs(creds.Fleet, installation)
-		require.NoError(t, bed.Backups.Claim(t.Context(), "it is wanted"))
+		require.NoError(t, bed.Backups.Claim(t.Context(), "it is wanted", fleet.Version02))
 	}
 	listener, err := kernel.Listen("127.0.0.1:0")
 	require.NoError(t, err)

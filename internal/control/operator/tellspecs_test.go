@@ -37,7 +37,7 @@ func testAStoreThatWasEmptiedIsToldAgain(t *testing.T) {
 	for range 2 {
 		before := o.backups.OwnedSince()
 		require.Eventually(t, func() bool { // a file system's clock is coarse
-			return o.backups.Claim(ctx, "it is empty") == nil && o.backups.OwnedSince().After(before)
+			return o.backups.Claim(ctx, "it is empty", fleet.Version02) == nil && o.backups.OwnedSince().After(before)
 		}, time.Minute, 10*time.Millisecond)
 		require.Eventually(t, func() bool {
 			a, _ := o.backups.Account(ctx, backup.Cluster{Name: "a", UID: "u"})

@@ -28,14 +28,6 @@ type Account struct {
 	KnowsFirstOpening bool
 }
 
-// Last returns the newest of the Records, or nil.
-func (a Account) Last() *fleet.RecordCopy {
-	if len(a.Records) == 0 {
-		return nil
-	}
-	return &a.Records[len(a.Records)-1]
-}
-
 // Replay takes a journal's entries in any order. The standing ones must have been read, or have Unread set.
 func Replay(entries []Entry) (a Account) {
 	last := map[Kind]Entry{}

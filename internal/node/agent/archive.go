@@ -40,6 +40,8 @@ type archive struct {
 	resumed  bool
 	end      fleet.Position
 	revision fleet.Revision
+	// branch is the one that it adds to. A claim has it resumed before the next upload.
+	branch backup.Branch
 	// root is the newest snapshot when it was resumed, and at most one segment that follows it. The store
 	// last showed them at checked, and all that follows at listed.
 	root            backup.Chain
@@ -222,7 +224,7 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		if x.Last != floor.Commit {
 			revision = r.revision
 		}
-		g, err := putExcerpt(ctx, store, cluster, x, revision, heard)
+		g, err := putExcerpt(ctx, store, cluster, r.branch, x, revision, heard)
 		if notOurs(err) {
 			r.resumed, r.reading, r.unread = false, nil, err
 		}
@@ -242,13 +244,13 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 }
 
 // putExcerpt stores entries that had reached a revision, and been committed, by a time.
-func putExcerpt(ctx context.Context, store *backup.Store, c backup.Cluster, x etcddir.Excerpt, revision fleet.Revision, by time.Time) (backup.Segment, error) {
+func putExcerpt(ctx context.Context, store *backup.Store, c backup.Cluster, branch backup.Branch, x etcddir.Excerpt, revision fleet.Revision, by time.Time) (backup.Segment, error) {
 	// A backlog can take far longer to read than this, so each upload has a limit of its own.
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
 	marks := marksOf(x, by)
 	g := backup.Segment{After: x.After, Last: x.Last, Revision: revision, At: marks[len(marks)-1].At, Untimed: untimed(x, marks)}
-	err := store.PutSegment(ctx, c, &g, backup.Contents{Entries: x.Entries, Marks: marks})
+	err := store.PutSegmentOn(ctx, c, branch, &g, backup.Contents{Entries: x.Entries, Marks: marks})
 	return g, err
 }
 

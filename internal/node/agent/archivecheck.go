@@ -103,10 +103,15 @@ func (r *archive) findEnd(ctx context.Context, store *backup.Store, c backup.Clu
 		if err == nil {
 			end, err = readStoreEnd(ctx, store, c, dir)
 		}
+		var branch backup.Branch
+		if err == nil {
+			branch, err = store.ArchiveBranch(ctx, c)
+		}
 		return func(committed fleet.Position) error {
 			if err != nil {
 				return err
 			}
+			r.branch = branch
 			return r.resume(c, end, dir, committed)
 		}
 	})

@@ -47,13 +47,17 @@ func (a *agent) fillArchive(ctx context.Context, req api.FillArchiveRequest) (no
 	if err != nil {
 		return none, err
 	}
+	branch, err := store.ArchiveBranch(ctx, cluster)
+	if err != nil {
+		return none, err
+	}
 	slog.Info("uploading entries that the archive lacks", "volume", req.Volume, "mirror", req.Mirror, "from", from, "to", req.Gap.Last)
 	return from, log.each(from, req.Gap.Last, func(x etcddir.Excerpt) error {
 		revision := req.Gap.Reached.Revision
 		if x.Last == req.Gap.Last {
 			revision = max(revision, req.Gap.Reaches)
 		}
-		g, err := putExcerpt(ctx, store, cluster, x, revision, committedBy(x, since, req.Gap.By))
+		g, err := putExcerpt(ctx, store, cluster, branch, x, revision, committedBy(x, since, req.Gap.By))
 		since = g.At
 		return err
 	})

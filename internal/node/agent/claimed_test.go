@@ -31,7 +31,7 @@ func claimInTurn(t *testing.T, w *world, url string, installations ...string) {
 	defer store.Close()
 	for _, installation := range installations {
 		store.WriteAs(w.credentials(pki.Identity{Role: pki.Operator, Name: "claimant"}).Fleet, installation)
-		require.NoError(t, store.Claim(t.Context(), "it is wanted"))
+		require.NoError(t, store.Claim(t.Context(), "it is wanted", fleet.Version02))
 	}
 	grant, err := store.Grant(t.Context())
 	require.NoError(t, err)
@@ -312,4 +312,34 @@ func TestAStoreThatTakesNoAgreementIsStillPruned(t *testing.T) {
 func TestAnInstallationGoesOnFromItsOwnSnapshotThoughThatHasNoTime(t *testing.T) {
 	flushed, backedUp, _ := compareWithATwinsSnapshot(t, func(record map[string]any) { delete(record, "lastTimed") }, "copy", "original")
 	require.NoError(t, errors.Join(flushed, backedUp))
+}
+
+func TestAClaimersBackupsGoOnBesideWhatAFormerOwnerLeft(t *testing.T) {
+	w := newWorld(t)
+	c, store := archiving(t, w)
+	stored := backup.Cluster{Name: "shop", UID: c.id.UID}
+	c.write(3)
+	c.flush()
+	c.killAgent()
+	claimInTurn(t, w, c.BackupURL, "original", "copy")
+	c.restartAgent("")
+	c.flush()
+	compared, err := store.End(t.Context(), stored)
+	require.NoError(t, err)
+	late := backup.Segment{After: compared, Last: fleet.Position{Term: compared.Term, Index: compared.Index + 900}, At: time.Now()}
+	require.NoError(t, store.PutSegmentOn(t.Context(), stored, 0, &late, backup.Contents{}))
+
+	c.restartAgent("") // so that it compares its log again
+	c.write(3)
+	written := c.state().Applied
+	c.flush()
+	furthest, err := store.Furthest(t.Context(), stored, nil)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, furthest.Last.Index, written)
+	require.Less(t, furthest.Last.Index, late.Last.Index)
+
+	taken := must(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id})
+	newest, err := store.Newest(t.Context(), stored)
+	require.NoError(t, err)
+	require.Equal(t, taken.Key, newest.Key)
 }

@@ -55,6 +55,14 @@ type Account struct {
 	succeeds map[fleet.ClusterUID]fleet.Position
 }
 
+// Last returns the newest record, or nil.
+func (a Account) Last() *fleet.RecordCopy {
+	if len(a.Records) == 0 {
+		return nil
+	}
+	return &a.Records[len(a.Records)-1]
+}
+
 // Account reads one. With ErrSomeUnread it has the rest.
 func (s *Store) Account(ctx context.Context, c Cluster) (_ Account, unread error) {
 	a := Account{Cluster: c, succeeds: map[fleet.ClusterUID]fleet.Position{}}

@@ -41,6 +41,8 @@ type Segment struct {
 	// Bytes is its size in the store. Only a listing gives it.
 	Bytes int64
 	sum   []byte
+	// branch is its writer's.
+	branch Branch
 	// bridge is set for one that leads into an override's history.
 	bridge bool
 }
@@ -79,6 +81,7 @@ func (g Segment) key(c Cluster) string {
 	if !g.Untimed.To.IsZero() {
 		name += fmt.Sprintf(untimedName, max(g.Untimed.From.UnixMicro(), 0), g.Untimed.To.UnixMicro())
 	}
+	name += branchTag(g.branch)
 	if g.bridge {
 		return c.archivePrefix() + name + bridgeSuffix
 	}
@@ -92,7 +95,7 @@ func parseSegment(c Cluster, key string) (g Segment, _ bool) {
 	if g.At = time.UnixMicro(at).UTC(); err == nil { // most have no untimed part
 		g.Untimed = fleet.Interval{From: time.UnixMicro(from).UTC(), To: time.UnixMicro(to).UTC()}
 	}
-	g.bridge = strings.HasSuffix(key, bridgeSuffix)
+	g.bridge, g.branch = strings.HasSuffix(key, bridgeSuffix), branchIn(strings.TrimPrefix(key, c.archivePrefix()))
 	return g, g.key(c) == key
 }
 
@@ -151,6 +154,7 @@ func (s *Store) listArchive(ctx context.Context, c Cluster, from fleet.Position)
 	if err != nil {
 		return nil, fmt.Errorf("list the archive of %s: %w", c.Name, err)
 	}
+	objects.dropLeftBehind(c.archivePrefix())
 	return objects, nil
 }
 
@@ -183,6 +187,16 @@ func (c Contents) roughSize() int {
 
 // PutSegment stores one durably, and gives it its checksum.
 func (s *Store) PutSegment(ctx context.Context, c Cluster, g *Segment, contents Contents) error {
+	branch, err := s.ArchiveBranch(ctx, c)
+	if err != nil {
+		return err
+	}
+	return s.PutSegmentOn(ctx, c, branch, g, contents)
+}
+
+// PutSegmentOn is PutSegment for a writer that knows its branch. It waits for no listing.
+func (s *Store) PutSegmentOn(ctx context.Context, c Cluster, branch Branch, g *Segment, contents Contents) error {
+	g.branch = branch
 	if s.dir != "" { // a bucket can't come unmounted, and Segments has seen its mark
 		if err := s.marked(ctx); err != nil {
 			return err

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
+
+	"requorum/internal/core/fleet"
 )
 
 // A store that a fleet has moved from keeps its mark and its owner. So each claim leaves an object that is named
@@ -45,23 +48,32 @@ func (s *Store) readClaims(ctx context.Context) error {
 }
 
 // newestTimed returns what follows a prefix in the newest key that is named for its time, or nothing.
-func (s *Store) newestTimed(ctx context.Context, prefix string) (newest string, _ error) {
+func (s *Store) newestTimed(ctx context.Context, prefix string) (string, error) {
 	objects, err := s.objects(ctx, prefix)
-	for key := range objects {
+	return objects.newestTimed(prefix), err
+}
+
+func (l listing) newestTimed(prefix string) (newest string) {
+	for key := range l {
 		name := strings.TrimPrefix(key, prefix)
 		if _, err := time.Parse(claimName, name); err == nil {
 			newest = max(newest, name)
 		}
 	}
-	return newest, err
+	return newest
 }
 
 func (w *writer) takeovers() string { return operatorsPrefix(w.fleet) + "taken-over-" }
 
-// noteTakeover says that the store is being taken from another installation.
-func (s *Store) noteTakeover(ctx context.Context, why string) error {
+// noteTakeover says that the store is being taken from another installation. The plain note comes last, so whoever
+// sees that can tell what kind of takeover it is.
+func (s *Store) noteTakeover(ctx context.Context, why string, v fleet.Version) error {
 	name := time.Now().UTC().Format(claimName)
-	for _, prefix := range []string{s.writer.strictTakeovers(), s.writer.takeovers()} {
+	prefixes := []string{s.writer.strictTakeovers(), s.writer.takeovers()}
+	if v >= fleet.Version02 { // release 0.1 can't read the names of a branch
+		prefixes = slices.Insert(prefixes, 0, s.writer.branchingTakeovers())
+	}
+	for _, prefix := range prefixes {
 		if err := s.send(ctx, prefix+name, strings.NewReader(why), int64(len(why))); err != nil {
 			return err
 		}
@@ -70,6 +82,25 @@ func (s *Store) noteTakeover(ctx context.Context, why string) error {
 }
 
 func (w *writer) strictTakeovers() string { return w.takeovers() + "strictly-" }
+
+func (w *writer) branchingTakeovers() string { return w.takeovers() + "branching-" }
+
+// branchingTakeover returns the name of the last takeover if that begins branches, and how many have.
+func (s *Store) branchingTakeover(ctx context.Context) (last string, count Branch, _ error) {
+	if s.writer == nil {
+		return "", 0, nil
+	}
+	notes, err := s.objects(ctx, s.writer.takeovers())
+	if last = notes.newestTimed(s.writer.takeovers()); notes[s.writer.branchingTakeovers()+last] == nil {
+		return "", 0, err
+	}
+	for key := range notes {
+		if name, plain := strings.CutPrefix(key, s.writer.takeovers()); plain && notes[s.writer.branchingTakeovers()+name] != nil {
+			count++
+		}
+	}
+	return last, count, err
+}
 
 // WasTakenOverStrictly is false if an earlier release made the last takeover. That passed any snapshot on its term
 // and index, and has let the clusters serve since.

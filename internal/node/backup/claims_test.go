@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 )
 
@@ -33,9 +34,9 @@ func TestAnAgentThatMissedAMoveWritesNothingToTheOldStore(t *testing.T) {
 		return s.PutSegment(ctx, Cluster{"shop", "uid"}, &Segment{}, Contents{})
 	}
 	before, after := at(old), at(moved)
-	require.NoError(t, before.Claim(ctx, "the first"))
+	require.NoError(t, before.Claim(ctx, "the first", fleet.Version02))
 	require.NoError(t, os.CopyFS(moved, os.DirFS(old)))
-	require.NoError(t, at(moved).Claim(ctx, "moved"))
+	require.NoError(t, at(moved).Claim(ctx, "moved", fleet.Version02))
 	require.NoError(t, after.Own(ctx))
 	require.ErrorIs(t, upload(old, after), ErrMoved)
 	require.NoError(t, upload(moved, after))

@@ -64,7 +64,7 @@ func BenchmarkADayOfOneCluster(b *testing.B) {
 		for range retention / round {
 			g := Segment{After: at(1, index), Last: at(1, index+1), At: began.Add(time.Duration(index) * round)}
 			isDue := func(period time.Duration) bool { return index%fleet.Index(period/round) == 0 }
-			require.NoError(b, s.PutSegment(ctx, c, &g, Contents{}))
+			require.NoError(b, s.PutSegmentOn(ctx, c, 0, &g, Contents{}))
 			if len(root.Segments) == 0 {
 				root.Segments = []Segment{g}
 			}

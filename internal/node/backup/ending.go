@@ -45,6 +45,7 @@ func (s *Store) Ending(ctx context.Context, a Account, began ...*fleet.Backup) (
 	if err != nil {
 		return e, err
 	}
+	objects.dropLeftBehind(a.prefix())
 	newest, err := s.Newest(ctx, a.Cluster)
 	if err != nil {
 		return e, err

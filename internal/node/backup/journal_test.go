@@ -144,9 +144,9 @@ func TestAJournalStaysShortAndKeepsWhatStands(t *testing.T) {
 func TestAFormerOwnerDoesNotHaveTheLastWordInAJournal(t *testing.T) {
 	dir := t.TempDir()
 	original, claimer := openAs(t, dir, "fleet", "original"), openAs(t, dir, "fleet", "copy")
-	require.NoError(t, original.Claim(t.Context(), "it is new"))
+	require.NoError(t, original.Claim(t.Context(), "it is new", fleet.Version02))
 	require.NoError(t, original.PutRecordCopy(t.Context(), told(fleet.Version02, 1, false)))
-	require.NoError(t, claimer.Claim(t.Context(), "the original still runs"))
+	require.NoError(t, claimer.Claim(t.Context(), "the original still runs", fleet.Version02))
 	require.ErrorIs(t, original.PutDeletion(t.Context(), told(fleet.Version02, 2, true)), ErrNotOwner)
 	_, left := readBoth(t, claimer)
 	require.True(t, left.Survives())

@@ -114,8 +114,9 @@ func (s *Store) pruneSnapshots(ctx context.Context, c Cluster, oldest fleet.Back
 	}
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
 		_, isDoubt := parseDoubt(c, key)
+		_, isFork := parseFork(c.prefix(), key)
 		isBridge := objects[strings.TrimSuffix(key, recordSuffix)] != nil && objects.isWhole(strings.TrimSuffix(key, recordSuffix), wholeSuffix)
-		if !isDoubt && !isBridge && time.Since(objects[key].ModTime) > abandonedAfter || strings.Contains(path.Base(key), wholeSuffix) && isStale(key) {
+		if !isDoubt && !isFork && !isBridge && time.Since(objects[key].ModTime) > abandonedAfter || strings.Contains(path.Base(key), wholeSuffix) && isStale(key) {
 			doomed = append(doomed, key)
 		}
 	}
@@ -218,6 +219,7 @@ func (s *Store) readRecords(ctx context.Context, c Cluster, limit int) (found []
 	if err != nil {
 		return nil, false, err
 	}
+	objects.dropLeftBehind(c.prefix())
 	doubts := objects.doubts(c)
 	var unread []error
 	for _, key := range objects.snapshots() {

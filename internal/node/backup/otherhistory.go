@@ -114,11 +114,14 @@ func (s *Store) NoteSameHistory(ctx context.Context, c Cluster, end fleet.Positi
 	if key == "" {
 		return err
 	}
+	if err := s.noteFork(ctx, c, end); err != nil {
+		return err
+	}
 	takeover, err := time.Parse(claimName, key[len(key)-len(claimName):])
 	if err != nil {
 		return err
 	}
-	text, err := json.Marshal(agreement{By: s.writersMark(ctx), Takeover: takeover, End: end})
+	text, err := json.Marshal(agreement{By: s.writersMark(ctx), Takeover: takeover, End: end, AllMarked: true})
 	if err != nil {
 		return err
 	}

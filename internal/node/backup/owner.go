@@ -162,7 +162,8 @@ func (s *Store) Own(ctx context.Context) error {
 }
 
 // Claim marks the place, and takes the fleet's part from any other owner. The store keeps why.
-func (s *Store) Claim(ctx context.Context, why string) error {
+// The fleet's version decides whether the clusters' backups then go on in new branches.
+func (s *Store) Claim(ctx context.Context, why string, v fleet.Version) error {
 	// The owner comes first, so that no copy finds a mark and a part that is free.
 	if err := s.putOwner(founding(ctx), why); err != nil {
 		return err
@@ -173,7 +174,7 @@ func (s *Store) Claim(ctx context.Context, why string) error {
 	}
 	former := slices.DeleteFunc(owners, func(key string) bool { return key == s.writer.key(ctx) })
 	if len(former) > 0 {
-		if err := s.noteTakeover(founding(ctx), why); err != nil {
+		if err := s.noteTakeover(founding(ctx), why, v); err != nil {
 			return err
 		}
 	}

@@ -48,7 +48,7 @@ func TestOneInstallationOfAFleetWritesItsPart(t *testing.T) {
 		require.NoError(t, stranger.Own(ctx))
 		putAt(t, stranger, Cluster{"shop", "other"}, 1, 1, nil)
 
-		require.NoError(t, copied.Claim(ctx, "the original is gone"))
+		require.NoError(t, copied.Claim(ctx, "the original is gone", fleet.Version02))
 		putAt(t, copied, c, 1, 3, nil)
 		requireReadOnly(t, openAs(t, dir, "fleet", "here"), c)
 		time.Sleep(ownerTrusted)
@@ -72,7 +72,7 @@ func TestTwoInstallationsThatBothTookAPartBothStop(t *testing.T) {
 func TestAClaimMakesAStoreAndSaysWhy(t *testing.T) {
 	dir := t.TempDir()
 	s := openAs(t, dir, "fleet", "here")
-	require.NoError(t, s.Claim(t.Context(), "we moved"))
+	require.NoError(t, s.Claim(t.Context(), "we moved", fleet.Version02))
 	require.Empty(t, listed(t, s, Cluster{"shop", "u"}))
 	text, err := os.ReadFile(filepath.Join(dir, "~operators", "fleet", "owner-here.txt"))
 	require.NoError(t, err)
@@ -81,7 +81,7 @@ func TestAClaimMakesAStoreAndSaysWhy(t *testing.T) {
 
 func TestAnUnfinishedUploadIsNoOwner(t *testing.T) {
 	s := openAs(t, t.TempDir(), "fleet", "here")
-	require.NoError(t, s.Claim(t.Context(), ""))
+	require.NoError(t, s.Claim(t.Context(), "", fleet.Version02))
 	require.NoError(t, s.write(t.Context(), s.writer.key(t.Context())+".1.tmp", nil))
 	require.NoError(t, s.Own(t.Context()))
 }
@@ -90,11 +90,11 @@ func TestAFormerOwnerAddsNothingToAHistoryAfterAClaim(t *testing.T) {
 	dir, c, ctx := t.TempDir(), Cluster{"shop", "u"}, t.Context()
 	agents := []*Store{openAs(t, dir, "fleet", "here"), openAs(t, dir, "fleet", "here")}
 	for _, s := range agents {
-		require.NoError(t, s.Claim(ctx, "it is new"))
+		require.NoError(t, s.Claim(ctx, "it is new", fleet.Version02))
 		putAt(t, s, c, 1, 2, nil)
 	}
 	copied := openAs(t, dir, "fleet", "there")
-	require.NoError(t, copied.Claim(ctx, "the original still runs"))
+	require.NoError(t, copied.Claim(ctx, "the original still runs", fleet.Version02))
 	before := listed(t, copied, c)
 
 	require.ErrorIs(t, agents[0].PutSegment(ctx, c, &Segment{After: at(1, 2), Last: at(1, 9), At: time.Now()}, Contents{}), ErrNotOwner)

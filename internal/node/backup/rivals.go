@@ -11,6 +11,7 @@ import (
 	"requorum/internal/node/etcddir"
 )
 
+// This is for a takeover that began no branch, since the fleet's version was 0.1 or its ledger was down.
 // A former owner takes back what it stores after a claim, unless it dies first or is of an earlier release. Its segment
 // then goes on from the same entry as one of the claimer's, and only their contents tell them from a mere repetition.
 

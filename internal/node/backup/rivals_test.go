@@ -28,13 +28,13 @@ func putEntries(t *testing.T, s *Store, after, last fleet.Position, from fleet.I
 	require.NoError(t, s.PutSegment(t.Context(), Cluster{"shop", "u"}, &g, contents))
 }
 
-// takenOver returns a claimed store with a snapshot at entry 10, and a former owner that takes nothing back.
+// takenOver returns a store that a fleet at version 0.1 has claimed, with a snapshot at entry 10, and a former owner that takes nothing back.
 func takenOver(t *testing.T) (claimer, former *Store) {
 	dir := t.TempDir()
-	require.NoError(t, openAs(t, dir, "fleet", "original").Claim(t.Context(), "it is new"))
+	require.NoError(t, openAs(t, dir, "fleet", "original").Claim(t.Context(), "it is new", fleet.Version01))
 	claimer, former = openAs(t, dir, "fleet", "copy"), openUnmarked(t, dir)
 	putAt(t, former, Cluster{"shop", "u"}, 1, 10, nil)
-	require.NoError(t, claimer.Claim(t.Context(), "the original still runs"))
+	require.NoError(t, claimer.Claim(t.Context(), "the original still runs", fleet.Version01))
 	return claimer, former
 }
 
@@ -125,11 +125,7 @@ func leaveSnapshot(t *testing.T, s *Store, begun time.Time) fleet.Backup {
 func TestAnUnmarkedSnapshotThatAFormerOwnerDatesAfterTheClaimIsRefused(t *testing.T) {
 	s, former := takenOver(t)
 	require.NoError(t, s.NoteSameHistory(t.Context(), Cluster{"shop", "u"}, at(1, 10)))
-	var result error
-	if checkFrom(t, s, leaveSnapshot(t, former, time.Now().Add(time.Second))) == nil {
-		result = errors.New("the former owner's snapshot is taken")
-	}
-	known.Bug{Name: "an-unmarked-snapshot-passes-for-the-claimers", Symptom: "snapshot is taken"}.Always(t, result)
+	require.Equal(t, fleet.Diverged, fleet.ReasonOf(checkFrom(t, s, leaveSnapshot(t, former, time.Now().Add(time.Hour)))))
 }
 
 func TestASnapshotThatWouldBeRefusedIsNotOffered(t *testing.T) {
@@ -151,11 +147,20 @@ func TestASnapshotThatNoFormerOwnerCanHaveLeftIsRestored(t *testing.T) {
 	require.NoError(t, s.NoteSameHistory(t.Context(), c, at(1, 10)))
 	require.NoError(t, checkFrom(t, s, putAt(t, unmarked, c, 1, 5, nil)), "it is from before the compared entry")
 
+	// An agreement of release 0.1 does not say that all of the claimer's agents leave a mark.
+	notes, err := s.objects(t.Context(), c.keyWith(agreesInfix+"copy-"))
+	require.NoError(t, err)
+	require.Len(t, notes, 1)
+	for key := range notes {
+		text, err := s.readAll(t.Context(), key)
+		require.NoError(t, err)
+		require.NoError(t, s.write(t.Context(), key, bytes.Replace(text, []byte(`,"allMarked":true`), nil, 1)))
+	}
 	require.NoError(t, checkFrom(t, s, putAt(t, unmarked, c, 1, 12, nil)), "an agent of an earlier release took it for the claimer")
 
 	left := leaveSnapshot(t, unmarked, time.Now().Add(-time.Hour))
 	original := openAs(t, s.dir, "fleet", "original")
-	require.NoError(t, original.Claim(t.Context(), "the copy is given up"))
+	require.NoError(t, original.Claim(t.Context(), "the copy is given up", fleet.Version01))
 	require.NoError(t, original.NoteSameHistory(t.Context(), c, left.Applied))
 	require.NoError(t, checkFrom(t, original, left), "its writer has claimed the store back, and compared it")
 	require.NoError(t, checkFrom(t, original, putAt(t, original, c, 1, 20, nil)))

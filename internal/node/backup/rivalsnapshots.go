@@ -24,6 +24,8 @@ type agreement struct {
 	By       string         `json:"by"`
 	Takeover time.Time      `json:"takeover"`
 	End      fleet.Position `json:"end"`
+	// AllMarked is set if the claimer could have no agent from before release 0.1, which left no mark on a snapshot.
+	AllMarked bool `json:"allMarked,omitzero"`
 }
 
 // checkBase refuses a snapshot of the cluster's that a former owner may have stored after a claim.
@@ -32,30 +34,39 @@ func (s *Store) checkBase(ctx context.Context, c Cluster, base fleet.Backup) err
 	if err != nil {
 		return err
 	}
-	since, late := lateFor(agreements, base)
-	if !late {
+	since := lastPassedBy(agreements, base)
+	if since.By == "" {
 		return nil
 	}
 	stored, err := s.recordOf(ctx, base)
-	if err != nil || stored.StoredBy == since.By {
+	if err != nil || !since.mayBeFormerOwners(stored) {
 		return err
-	} else if stored.StoredBy == "" && base.At.After(since.Takeover) { // the claimer may have agents of an earlier release too
-		return nil
 	}
 	return fleet.Refuse(fleet.Diverged, "%s stored %s after %s had claimed the store and compared %s with it, so that snapshot may be of another history. Move it out of the store",
 		writerOf(stored.StoredBy), base.Key, writerOf(since.By), c.Name)
 }
 
-// lateFor returns the last agreement that a snapshot lies past, and whether a former owner could still take one then.
-func lateFor(agreements []agreement, b fleet.Backup) (since agreement, late bool) {
+// lastPassedBy returns the last agreement that a snapshot lies past, or none if the snapshot itself was compared.
+func lastPassedBy(agreements []agreement, b fleet.Backup) (since agreement) {
 	for _, a := range agreements {
-		if a.End == b.Applied { // it was compared
-			return since, false
+		if a.End == b.Applied {
+			return agreement{}
 		} else if a.End.Compare(b.Applied) < 0 && a.Takeover.After(since.Takeover) {
 			since = a
 		}
 	}
-	return since, since.By != "" && b.At.Before(since.Takeover.Add(lateSnapshots))
+	return since
+}
+
+// mayBeFormerOwners takes a snapshot that lies past the agreement.
+func (a agreement) mayBeFormerOwners(b record) bool {
+	switch b.StoredBy {
+	case a.By:
+		return false
+	case "":
+		return a.AllMarked || !b.At.After(a.Takeover)
+	}
+	return b.At.Before(a.Takeover.Add(lateSnapshots))
 }
 
 // agreements leaves out those of earlier releases, which name no entry.

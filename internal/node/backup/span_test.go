@@ -14,7 +14,7 @@ import (
 // putSegments archives the entries after one index up to another, one in each segment. Each makes a revision.
 func putSegments(t testing.TB, s *Store, c Cluster, after, last fleet.Index) {
 	for i := after; i < last; i++ {
-		require.NoError(t, s.PutSegment(t.Context(), c, &Segment{After: at(1, i), Last: at(1, i+1), Revision: fleet.Revision(i + 1), At: time.Now()}, Contents{}))
+		require.NoError(t, s.PutSegmentOn(t.Context(), c, 0, &Segment{After: at(1, i), Last: at(1, i+1), Revision: fleet.Revision(i + 1), At: time.Now()}, Contents{}))
 	}
 }
 
@@ -77,8 +77,8 @@ func TestALongArchiveTakesNoMoreListingsThanAShortOne(t *testing.T) {
 func TestAnOwnerUploadsWithNoListing(t *testing.T) {
 	f := newFaultyS3(t)
 	s := openAs(t, "s3://bucket"+f.query, "fleet", "here")
-	require.NoError(t, s.Claim(t.Context(), ""))
+	require.NoError(t, s.Claim(t.Context(), "", fleet.Version02))
 	s.writer.ownedAt = time.Now().Add(-2 * ownerTrusted)
 	f.set(answer(always, "", "list-type"))
-	putSegments(t, s, Cluster{"shop", "u"}, 0, 1)
+	require.NoError(t, s.PutSegmentOn(t.Context(), Cluster{"shop", "u"}, 0, &Segment{Last: at(1, 1), At: time.Now()}, Contents{}))
 }

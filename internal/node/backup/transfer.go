@@ -86,8 +86,14 @@ func (s *Store) put(ctx context.Context, c Cluster, b record, snapshot io.Reader
 	if snapshot, b.Bytes, err = s.encrypt(ctx, c, snapshot, b.Bytes); err != nil {
 		return fleet.Backup{}, err
 	}
+	var fork forkNote
+	if c.UID != Imported { // those are named by records, and no reader chooses among them
+		if fork, _, err = s.ownFork(ctx, c.prefix()); err != nil {
+			return fleet.Backup{}, err
+		}
+	}
 	// Keys sort by position in the log, so the newest backup is the freshest whatever the clocks say.
-	b.Key = fmt.Sprintf("%s%016x-%016x-%s%s", c.prefix(), b.Applied.Term, b.Applied.Index, b.At.Format(keyTime), snapshotSuffix(b.Bytes))
+	b.Key = fmt.Sprintf("%s%016x-%016x-%s%s", c.prefix(), b.Applied.Term, b.Applied.Index, b.At.Format(keyTime)+branchTag(fork.Branch), snapshotSuffix(b.Bytes))
 	if b.Bridge {
 		b.Key += wholeSuffix
 	}

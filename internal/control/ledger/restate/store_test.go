@@ -40,7 +40,7 @@ func TestASurveyReadsTheStoreAgainOnceItIsClaimed(t *testing.T) {
 	require.NoError(t, err)
 	defer store.Close()
 	store.WriteAs("fleet", "original")
-	require.NoError(t, store.Claim(t.Context(), "it is the first"))
+	require.NoError(t, store.Claim(t.Context(), "it is the first", fleet.Version02))
 	theirs := backup.Segment{Last: fleet.Position{Term: fleet.Generation(1).FirstTerm(), Index: 50}, At: time.Now()}
 	require.NoError(t, store.PutSegment(t.Context(), backup.Cluster{Name: "shop", UID: "u"}, &theirs, backup.Contents{}))
 	store.WriteAs("fleet", "copy")
@@ -54,6 +54,6 @@ func TestASurveyReadsTheStoreAgainOnceItIsClaimed(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return read().Unowned }, time.Minute, time.Millisecond)
 
-	require.NoError(t, store.Claim(t.Context(), "the original is gone"))
+	require.NoError(t, store.Claim(t.Context(), "the original is gone", fleet.Version02))
 	require.Eventually(t, func() bool { s := read(); return s.EndDoubted && s.End == theirs.Last }, time.Minute, time.Millisecond)
 }

@@ -106,7 +106,7 @@ func TestOnlyAClaimMakesAMovedStoreAgain(t *testing.T) {
 	require.Error(t, archive())
 	require.NoDirExists(t, dir)
 
-	require.NoError(t, s.Claim(ctx, "the store was lost"))
+	require.NoError(t, s.Claim(ctx, "the store was lost", fleet.Version02))
 	require.NoError(t, archive())
 }
 

@@ -12,8 +12,8 @@
 
 **Test.** `operator` `TestARepeatedDeletionStoresOnlyALogThatGoesOnFromTheStore`.
 
-## Open: a half-done deletion waits after a rebuild
+## A half-done deletion waited after a rebuild
 
 The first deletion stored its last writes and destroyed most volumes. The repeated one owes them again, and the volume that is left makes no majority. Nothing is lost, and `plan` names `--no-backup`.
 
-A stored record with no debt doesn't show that the writes were stored, since an order of an earlier release never had one. Nor do missing volumes, which may have been lost. A fix needs a note of its own in the store. `admin` `TestARepeatedDeletionOwesNothingThatTheFirstHasStored` is the expected failure.
+A stored record with no debt doesn't show that the writes were stored, since an order of an earlier release never had one. Nor do missing volumes, which may have been lost. So the cluster's [journal](../decisions/one-journal-and-branches.md) now has an entry for it, which names the generation. A fleet at version 0.1 has no journal, and still waits. `admin` `TestARepeatedDeletionOwesNothingThatTheFirstHasStored` was the expected failure.

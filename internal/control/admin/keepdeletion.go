@@ -30,6 +30,23 @@ func (s *Server) keepDeletion(ctx context.Context, name fleet.ClusterName, uid f
 	return nil
 }
 
+// lastWritesStored returns the generation whose last writes an earlier deletion has stored, before the ledger was lost. It
+// is zero if the store does not say, or if that deletion may have been another copy's, which had other writes.
+func (s *Server) lastWritesStored(ctx context.Context, req api.DeleteRequest) fleet.Generation {
+	r, _ := s.Store.Peek(req.Cluster)
+	if r.UID != req.UID || !r.MayHaveOwedLastWrites() {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, listingFlushTimeout)
+	defer cancel()
+	stored := storeOf(r.Cluster)
+	notes, err := s.Backups.DeletionNotes(ctx, stored)
+	if err != nil || s.Backups.MayWrite(ctx) != nil || !s.Backups.NeverDoubted(ctx, stored) {
+		return 0
+	}
+	return notes.LastWritesOf
+}
+
 // checkLastWrites refuses a deletion that has no last backup, if it could destroy acknowledged writes that the store lacks.
 // It returns the record that it judged, with any limits that the deletion must have, or zero if there is none.
 func (s *Server) checkLastWrites(ctx context.Context, req api.DeleteRequest) (none fleet.Cluster, _ error) {

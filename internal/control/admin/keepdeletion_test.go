@@ -10,7 +10,7 @@ import (
 	"requorum/internal/control/admin/admintest"
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/bubble"
-	"requorum/internal/lab/known"
+	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
@@ -107,18 +107,36 @@ func TestARepeatedDeletionOwesNothingThatTheFirstHasStored(t *testing.T) {
 
 func testARepeatedDeletionOwesNothingThatTheFirstHasStored(t *testing.T) {
 	bed := admintest.Start(t)
-	c := admintest.Healthy("shop", "z0r0m0", "z1r0m0", "z2r0m0")
-	c.Record.Hold = &fleet.Hold{Cause: fleet.Condemned}
-	bed.Add(c)
-	settled := bed.Record("shop")
-	settled.Deleting, settled.Hold = true, nil
-	require.NoError(t, bed.Backups.PutRecordCopy(t.Context(), fleet.RecordCopy{Fleet: bed.Authority.Fleet(), Version: 1, Record: settled}))
-	give(t, bed, api.DeleteUnbacked, api.DeleteRequest{Cluster: "shop", UID: settled.UID})
-	var result error
-	if bed.Record("shop").OwesLastWrites() {
-		result = errors.New("it waits for a majority of the volumes again")
+	repeat := func(name fleet.ClusterName, first func(fleet.RecordCopy) error) (owes bool) {
+		c := admintest.Healthy(name, "z0r0m0", "z1r0m0", "z2r0m0")
+		c.Record.Hold = &fleet.Hold{Cause: fleet.Condemned}
+		bed.Add(c)
+		settled := bed.Record(name)
+		settled.Deleting, settled.Hold = true, nil
+		require.NoError(t, first(fleet.RecordCopy{Fleet: bed.Authority.Fleet(), Version: 1, Record: settled, FleetVersion: fleet.Version02}))
+		give(t, bed, api.DeleteUnbacked, api.DeleteRequest{Cluster: name, UID: settled.UID})
+		return bed.Record(name).OwesLastWrites()
 	}
-	known.Bug{Name: "a-half-done-deletion-waits-after-a-rebuild", Symptom: "waits for a majority"}.Always(t, result)
+	store := func(c fleet.RecordCopy) error { return bed.Backups.NoteLastWrites(t.Context(), c) }
+	require.False(t, repeat("stored", store), "it waits for a majority of the volumes again")
+	require.True(t, repeat("only-ordered", func(c fleet.RecordCopy) error { return bed.Backups.PutRecordCopy(t.Context(), c) }))
+	require.True(t, repeat("another-generation", func(c fleet.RecordCopy) error {
+		c.Record.Opened++
+		return store(c)
+	}))
+	require.True(t, repeat("kept-since", func(c fleet.RecordCopy) error {
+		require.NoError(t, store(c))
+		notes, err := bed.Backups.DeletionNotes(t.Context(), backup.Cluster{Name: c.Record.Spec.Name, UID: c.Record.UID})
+		require.NoError(t, err)
+		return bed.Backups.WithdrawDeletion(t.Context(), c, notes)
+	}))
+	require.True(t, repeat("by-the-original", func(c fleet.RecordCopy) error {
+		require.NoError(t, store(c))
+		bed.Backups.WriteAs(c.Fleet, "original")
+		require.NoError(t, bed.Backups.Own(t.Context()))
+		bed.Backups.WriteAs(c.Fleet, "copy")
+		return bed.Backups.Claim(t.Context(), "the original is gone", fleet.Version02)
+	}))
 }
 
 func TestAnAbortedAdoptionsCopyIsDeletedWithoutTheStore(t *testing.T) {

@@ -148,6 +148,7 @@ func (s *Server) recordDeletion(ctx context.Context, req api.DeleteRequest, back
 	if r, _ := s.Store.Peek(req.Cluster); r.UID == req.UID && !r.Deleting {
 		s.Meter.Settle(ctx, req.UID)
 	}
+	stored := s.lastWritesStored(ctx, req)
 	err := s.update(doing(ctx, "deleted (UID %s)", req.UID), req.Cluster, func(c *fleet.Cluster) (bool, error) {
 		if c.UID != req.UID {
 			return false, fleet.Refuse(fleet.Mismatch, "%s is now another cluster of the same name", req.Cluster)
@@ -156,7 +157,7 @@ func (s *Server) recordDeletion(ctx context.Context, req api.DeleteRequest, back
 			return false, fleet.Refuse(fleet.Mismatch, "%s was not deleted, since its state has changed, and it may now need a last backup: run this again", req.Cluster)
 		}
 		changed := !c.Deleting || req.ConfirmedStopped && !c.ConfirmedStopped
-		if !req.NoLastWrites && (backedUp && !c.Deleting && c.Opened != 0 || c.MayHaveOwedLastWrites()) {
+		if !req.NoLastWrites && (backedUp && !c.Deleting && c.Opened != 0 || c.MayHaveOwedLastWrites() && c.Opened != stored) {
 			c.OweLastWrites()
 		} else if req.NoLastWrites && c.OwesLastWrites() {
 			c.SettleLastWrites()

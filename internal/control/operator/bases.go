@@ -3,8 +3,10 @@ package operator
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
+	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/core/plan"
@@ -43,7 +45,18 @@ func (o *Operator) storeLastWrites(ctx context.Context, c fleet.Cluster, agent s
 	if _, err := api.StoreSealed.Call(ctx, o.Agents, agent, api.StoreSealedRequest{Identity: from, At: time.Now()}); err != nil {
 		return err
 	}
+	o.tellLastWrites(ctx, c)
 	return o.noteLastWritesStored(ctx, c)
+}
+
+// tellLastWrites spares a deletion that is repeated after a rebuild from looking for volumes that this one has destroyed.
+// A failure holds nothing up, since the store may be full.
+func (o *Operator) tellLastWrites(ctx context.Context, c fleet.Cluster) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	if err := o.backups.NoteLastWrites(ctx, o.store.CopyOf(ledger.Record{Cluster: c})); err != nil {
+		slog.Warn("the backup store took no note that it has a deleted cluster's last writes", "cluster", c.Spec.Name, "error", err)
+	}
 }
 
 func (o *Operator) noteLastWritesStored(ctx context.Context, c fleet.Cluster) error {

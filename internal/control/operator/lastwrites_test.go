@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/lab/bubble"
+	"requorum/internal/node/backup"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -53,6 +54,9 @@ func TestARepeatedDeletionStoresOnlyALogThatGoesOnFromTheStore(t *testing.T) {
 			err = o.storeLastWrites(t.Context(), r.Cluster, r.Members[0].Address.Control, r.Identity(r.Members[0]))
 			require.Equal(t, test.stores, stored.Load())
 			require.Equal(t, test.waits, err != nil, err)
+			notes, err := o.backups.DeletionNotes(t.Context(), backup.Cluster{Name: "a", UID: r.UID})
+			require.NoError(t, err)
+			require.Equal(t, test.stores, notes.LastWritesOf == r.Opened)
 			r, err = o.store.Get(t.Context(), "a")
 			require.NoError(t, err)
 			require.Equal(t, test.waits, r.OwesLastWrites())

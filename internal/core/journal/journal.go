@@ -36,9 +36,11 @@ const (
 	Began Kind = "began"
 	// Deleting has the record once a deletion has been ordered.
 	Deleting Kind = "deleting"
+	// LastWrites says that a deletion has stored the last writes of a generation, whose members were sealed.
+	LastWrites Kind = "last-writes"
 	// Deleted has the last record of a cluster that is gone.
 	Deleted Kind = "deleted"
-	// Kept says that the cluster lives on. It withdraws each Deleting and Deleted with a lower number.
+	// Kept says that the cluster lives on. It withdraws each of those three that has a lower number.
 	Kept Kind = "kept"
 )
 
@@ -48,7 +50,7 @@ type Heading struct {
 	// Version is that of the entry's record. It orders the entries that share a number.
 	Version int64
 	Kind    Kind
-	// Generation is the one that opens, if the kind is Began.
+	// Generation is the one that a Began or a LastWrites is about.
 	Generation fleet.Generation
 }
 
@@ -64,10 +66,14 @@ type Entry struct {
 }
 
 // HasCopy reports whether there is anything to read. Before there were journals, an order to delete was only a name.
-func (h Heading) HasCopy() bool { return h.Kind != Kept && (h.Kind != Deleting || h.Number != 0) }
+func (h Heading) HasCopy() bool {
+	return h.Kind != Kept && h.Kind != LastWrites && (h.Kind != Deleting || h.Number != 0)
+}
 
 // IsOfDeletion reports whether a Kept withdraws it.
-func (h Heading) IsOfDeletion() bool { return h.Kind == Deleting || h.Kind == Deleted }
+func (h Heading) IsOfDeletion() bool {
+	return h.Kind == Deleting || h.Kind == LastWrites || h.Kind == Deleted
+}
 
 func inOrder(entries []Entry) []Entry {
 	return slices.SortedFunc(slices.Values(entries), func(a, b Entry) int {
@@ -84,8 +90,8 @@ func Next(entries []Entry) Number {
 	return highest + 1
 }
 
-// Standing returns, in order, the entries that still count: the last of each kind, and the last Began of each
-// generation, less any deletion that has been withdrawn. It looks only at their headings. So a damaged entry still
+// Standing returns, in order, the entries that still count: the last of each kind and generation,
+// less any deletion that has been withdrawn. It looks only at their headings. So a damaged entry still
 // supersedes the earlier ones, which would otherwise pass for the last that the store was told.
 func Standing(entries []Entry) (standing []Entry) {
 	var kept Number

@@ -15,6 +15,8 @@ type Account struct {
 	Decided *fleet.RecordCopy
 	// Ordered is set if a deletion has been ordered, and Gone if one has ended.
 	Ordered, Gone bool
+	// LastWritesOf is the generation whose last writes that deletion has stored, or zero.
+	LastWritesOf fleet.Generation
 	// Undecided is set if an entry could not be read, and Decided or Ordered may be wrong for want of it.
 	Undecided error
 
@@ -51,6 +53,9 @@ func (a *Account) add(e Entry) {
 	a.Gone = a.Gone || e.Kind == Deleted
 	if e.Kind == Deleted || a.Deleted.IsZero() && isDeleting(e.Copy) {
 		a.Deleted = e.At
+	}
+	if e.Kind == LastWrites {
+		a.LastWritesOf = e.Generation
 	}
 	if e.Copy == nil {
 		return

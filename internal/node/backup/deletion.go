@@ -10,6 +10,8 @@ import (
 // DeletionNotes says whether the store has been told that a cluster's deletion was ordered, and that it is gone.
 type DeletionNotes struct {
 	Ordered, Gone bool
+	// LastWritesOf is the generation that NoteLastWrites was given, or zero.
+	LastWritesOf fleet.Generation
 	// entries are those that showed it.
 	entries []journal.Entry
 }
@@ -18,7 +20,7 @@ type DeletionNotes struct {
 func (s *Store) DeletionNotes(ctx context.Context, c Cluster) (DeletionNotes, error) {
 	entries, err := s.listJournal(ctx, c)
 	told := journal.Replay(entries)
-	return DeletionNotes{told.Ordered, told.Gone, entries}, err
+	return DeletionNotes{told.Ordered, told.Gone, told.LastWritesOf, entries}, err
 }
 
 // WithdrawDeletion takes those notes back, for a cluster that lives on. In a journal, it leaves any deletion that the

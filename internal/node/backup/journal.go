@@ -21,11 +21,11 @@ import (
 
 const journalInfix = ".journal-"
 
-var entryName = regexp.MustCompile(`^(?:\.journal-(\d{10})-(\d{1,19})-[0-9a-f]{8})?\.(?:(record|spec|deleting|deleted|kept)|began-(\d{1,10}))$`)
+var entryName = regexp.MustCompile(`^(?:\.journal-(\d{10})-(\d{1,19})-[0-9a-f]{8})?\.(?:(record|spec|deleting|deleted|kept)|(began|last-writes)-(\d{1,10}))$`)
 
 func (c Cluster) entryKey(h journal.Heading, text []byte) string {
 	suffix := "." + string(h.Kind)
-	if h.Kind == journal.Began {
+	if h.Kind == journal.Began || h.Kind == journal.LastWrites {
 		suffix += fmt.Sprintf("-%d", h.Generation)
 	}
 	if h.Number == 0 {
@@ -44,11 +44,10 @@ func parseHeading(suffix string) (h journal.Heading, isEntry bool) {
 		n, _ := strconv.ParseInt(digits, 10, 64) // zero for a part that the name lacks
 		return n
 	}
-	h = journal.Heading{Number: journal.Number(number(parts[1])), Version: number(parts[2]), Kind: journal.Kind(parts[3])}
-	if h.Kind == "" {
-		h.Kind, h.Generation = journal.Began, fleet.Generation(number(parts[4]))
-	}
-	return h, true
+	return journal.Heading{
+		Number: journal.Number(number(parts[1])), Version: number(parts[2]),
+		Kind: journal.Kind(parts[3] + parts[4]), Generation: fleet.Generation(number(parts[5])),
+	}, true
 }
 
 // cutCopySuffix returns the UID in the name of an entry which shows that its cluster has existed.
@@ -110,6 +109,11 @@ func (s *Store) PutSpec(ctx context.Context, c fleet.RecordCopy) error {
 		return s.tell(ctx, journal.Heading{Kind: journal.Deleting}, c)
 	}
 	return s.tell(ctx, journal.Heading{Kind: journal.Spec}, c)
+}
+
+// NoteLastWrites says that a deletion has stored the last writes of the record's generation.
+func (s *Store) NoteLastWrites(ctx context.Context, c fleet.RecordCopy) error {
+	return s.tell(ctx, journal.Heading{Kind: journal.LastWrites, Generation: c.Record.Opened}, c)
 }
 
 // PutDeletion keeps the last record of a cluster that is gone.
@@ -183,7 +187,10 @@ func (s *Store) trimJournal(ctx context.Context, entries []journal.Entry) {
 // tellAsRelease01 replaces the object of that kind. An order to delete is a note beside the spec, so that no late
 // upload of an earlier spec can undo it.
 func (s *Store) tellAsRelease01(ctx context.Context, c Cluster, h journal.Heading, text []byte) error {
-	if h.Kind == journal.Deleting {
+	switch h.Kind {
+	case journal.LastWrites: // it had no such object
+		return nil
+	case journal.Deleting:
 		if err := s.write(ctx, c.entryKey(h, nil), []byte("Its deletion was ordered.\n")); err != nil {
 			return err
 		}

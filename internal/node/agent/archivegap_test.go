@@ -3,6 +3,8 @@ package agent_test
 import (
 	"math"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,4 +81,38 @@ func TestAMirrorFillsAGapOnlyWithWhatLeadsToItsEnd(t *testing.T) {
 	require.Equal(t, first, ends)
 	require.Len(t, segments, 1)
 	require.Equal(t, []fleet.Position{first, committed}, []fleet.Position{segments[0].After, segments[0].Last})
+}
+
+func TestADeletionArchivesWhatNoLeaderHasBeforeTheLastBackup(t *testing.T) {
+	for name, archivedAtFirst := range map[string]bool{"an archive that is behind": true, "none yet": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			c, store := archiving(t, w)
+			pattern := filepath.Join(c.BackupURL, "~log", "shop", "*", "*.gz")
+			var early []string
+			if c.write(2); archivedAtFirst {
+				c.flush()
+				early, _ = filepath.Glob(pattern) // the pattern is valid
+			}
+			c.write(2)
+			between := c.state().Revision
+			c.write(2)
+			c.eventually("it is backed up", func() bool {
+				_, err := call(c.machine, api.TakeBackup, api.BackupRequest{Identity: c.id})
+				return err == nil
+			})
+			c.seal()
+			c.restartAgent("") // so that no round is under way
+			all, _ := filepath.Glob(pattern)
+			for _, segment := range all {
+				if !slices.Contains(early, segment) {
+					require.NoError(t, os.Remove(segment))
+				}
+			}
+
+			must(c.machine, api.StoreSealed, api.StoreSealedRequest{Identity: c.id, At: time.Now()})
+			_, err := store.ChainTo(t.Context(), backup.Cluster{Name: "shop", UID: c.id.UID}, nil, fleet.Moment{Revision: between})
+			require.NoError(t, err)
+		})
+	}
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"log/slog"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
@@ -20,6 +21,9 @@ func (a *agent) storeSealed(ctx context.Context, req api.StoreSealedRequest) (no
 	defer release()
 	// The spool is held within the turn, which goes on if its caller gives up.
 	return inTurn(ctx, a, s, false, func() (rpc.None, error) {
+		if err := a.archiveUpToSnapshot(ctx, req.Identity); err != nil {
+			slog.Warn("the revisions before the last backup may not be restorable", "volume", s.id, "err", err)
+		}
 		if a.storeHasAll(ctx, s, req.Identity) {
 			return none, nil
 		}
@@ -40,6 +44,47 @@ func (a *agent) storeSealed(ctx context.Context, req api.StoreSealedRequest) (no
 		}
 		return none, err
 	})
+}
+
+// archiveUpToSnapshot takes the archive on to the newest snapshot, from a sealed volume that may be about to be destroyed.
+// A leader is asked to do that after a deletion's last backup, but the deletion goes on if none does.
+func (a *agent) archiveUpToSnapshot(ctx context.Context, id fleet.Identity) error {
+	store, err := a.archiveStore()
+	if err != nil || a.ArchiveEvery <= 0 {
+		return err
+	}
+	c := backup.Cluster{Name: id.Volume.Cluster(), UID: id.UID}
+	var end storeEnd
+	if end.base, end.segments, err = store.Latest(ctx, c); err != nil {
+		return err
+	}
+	start, newest := end.lastSegment(), end.base
+	if start.Last.Compare(newest.Applied) >= 0 || !store.NeverDoubted(ctx, c) {
+		return nil
+	}
+	req := api.FillArchiveRequest{UID: id.UID, Volume: id.Volume}
+	if len(end.segments) == 0 {
+		if start, err = a.startOfEmptyArchive(ctx, store, c, req); err != nil {
+			return err
+		}
+	}
+	req.Gap = fleet.ArchiveGap{After: start.Last, Last: newest.Applied, Reached: fleet.Moment{Revision: start.Revision, Time: start.At}, By: newest.At, Reaches: newest.Revision}
+	_, err = a.fillArchive(ctx, req)
+	return err
+}
+
+// startOfEmptyArchive is the oldest snapshot if there are several, since retention may have removed what came before that.
+func (a *agent) startOfEmptyArchive(ctx context.Context, store *backup.Store, c backup.Cluster, req api.FillArchiveRequest) (none backup.Segment, _ error) {
+	snapshots, err := store.List(ctx, c)
+	if err != nil || len(snapshots) == 0 {
+		return none, err
+	}
+	oldest := snapshots[len(snapshots)-1]
+	if len(snapshots) > 1 {
+		return backup.Segment{Last: oldest.Applied, Revision: oldest.Revision, At: oldest.At}, nil
+	}
+	log, err := a.openVolumeLog(req)
+	return startBeside(oldest, log.Log, fleet.Position{}), err
 }
 
 // storeHasAll reports whether a sealed log changes nothing past what the store can restore. That saves a copy of the

@@ -195,6 +195,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [The log is held until the archive has it](decisions/holding-the-log-for-the-archive.md). A bulk load that outruns the upload.
 - [A store that stays small and cheap](decisions/a-small-cheap-store.md). Requests, bytes and cost.
 - [The store has one writer, and only founding or a person marks it](decisions/the-store-has-one-writer.md). Two fleets on one bucket.
+- [One journal for each cluster, and a branch for each owner](decisions/one-journal-and-branches.md). Writing a history down, instead of inferring it.
 - [Only the operators have the backup key](decisions/operators-keep-the-backup-key.md). What one machine can read.
 - [A new fleet on a lost one's store](decisions/a-new-fleet-on-a-lost-ones-store.md). A name that the store already has.
 - [A lost site, and backups that are known to work](decisions/a-lost-site-and-trial-restores.md). Restoring everything, and knowing that it works.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -240,4 +241,43 @@ func TestAClaimStopsAClusterWhoseAgentsItCannotReach(t *testing.T) {
 		result = errors.New("it answers without its original's write")
 	}
 	known.Bug{Name: "a-blocked-copy-serves-until-it-is-reached", Symptom: "without its original's write"}.Sometimes(t, result)
+}
+
+func TestWhatAFormerOwnerUploadsAfterAClaimChangesNoRestore(t *testing.T) {
+	t.Parallel()
+	h := onSmallHosts(t, 11000)
+	h.create()
+	h.awaitArchived(h.put(h.members(), "early"))
+	backups := func() []string {
+		snapshots, _ := filepath.Glob(filepath.Join(h.store, "shop", "*", "*.db*")) // the patterns are valid
+		segments, _ := filepath.Glob(filepath.Join(h.store, "~log", "shop", "*", "*.gz"))
+		return append(snapshots, segments...)
+	}
+	early := backups()
+	h.putBackAfter(func() {
+		etcd := h.members()
+		for range 20 { // so that it ends further on than the copy will
+			h.put(etcd, "original")
+		}
+		h.awaitArchived(h.put(etcd, "original"))
+		h.run("backup", "shop")
+	})()
+	// Those uploads are still on their way.
+	late := slices.DeleteFunc(backups(), func(path string) bool { return slices.Contains(early, path) })
+	away := t.TempDir()
+	for _, path := range late {
+		require.NoError(t, os.Rename(path, filepath.Join(away, filepath.Base(path))))
+	}
+	h.turnOn(h.machines...)
+	h.stop[h.operator] = h.serve(h.operator, "--installation", "copy", "--lease", "2s", "--backup-every", "0")
+	h.await(message.Healthy, 1)
+	h.eventually(func(t *assert.CollectT) { h.mustRun(t, "store", "claim") })
+	for _, path := range late {
+		require.NoError(t, os.Rename(filepath.Join(away, filepath.Base(path)), path))
+	}
+
+	h.awaitArchived(h.put(h.members(), "copy"))
+	h.run("restore", "shop", "--latest", "--as", "replayed")
+	h.awaitOnlyKeys(h.membersOf("replayed"), "early", "copy")
+	h.run("backup", "shop")
 }

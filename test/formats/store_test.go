@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/lab/sim/layout"
+	"requorum/internal/node/backup"
 )
 
 // That release left nothing which tells a copy from its original.
@@ -41,5 +43,38 @@ func TestACopyOfAFirstReleasesFleetDoesNotShareItsBackupStore(t *testing.T) {
 		owners, err := filepath.Glob(filepath.Join(store, "~operators", "*", "owner-"+installation+".txt"))
 		require.NoError(t, err)
 		require.Equal(t, owns, len(owners) == 1)
+	}
+}
+
+func TestAJournalGoesOnFromWhatAReleaseStored(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{"9e8158b", "ddde32ba", "0.1"} { // the first stored no record
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			store, err := backup.Open(t.Context(), filepath.Join(unpack(t, release, releases[release]).dir, "backups"))
+			require.NoError(t, err)
+			defer store.Close()
+			read := func() (backup.Holding, backup.Remains) {
+				held, err := store.Holdings(t.Context(), "shop")
+				require.NoError(t, err)
+				left, err := store.Remains(t.Context(), "shop")
+				require.NoError(t, err)
+				require.True(t, left[0].Survives())
+				return held[0], left[0]
+			}
+			held, left := read()
+			raised := *held.Copy
+			raised.FleetVersion, raised.Version = fleet.NewestVersion, left.Account.Last().Version+1
+
+			require.NoError(t, store.PutSpec(t.Context(), raised))
+			heldNow, leftNow := read()
+			require.Equal(t, held, heldNow, "a rebuild still goes by the release's record")
+			require.Equal(t, left.Ending, leftNow.Ending)
+			require.Equal(t, raised.Version, leftNow.Account.Last().Version)
+
+			require.NoError(t, store.PutRecordCopy(t.Context(), raised))
+			heldNow, _ = read()
+			require.Equal(t, raised.Version, heldNow.Copy.Version)
+		})
 	}
 }

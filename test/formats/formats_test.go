@@ -216,24 +216,7 @@ type site struct {
 }
 
 func unpack(t *testing.T, sample string, keys contents) site {
-	f := site{t, drilltest.Binary(t), t.TempDir(), keys}
-	packed, err := os.ReadFile(filepath.Join("testdata", sample+".tar.bz2"))
-	require.NoError(t, err)
-	for archive := tar.NewReader(bzip2.NewReader(bytes.NewReader(packed))); ; {
-		entry, err := archive.Next()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		require.NoError(t, err)
-		require.True(t, filepath.IsLocal(entry.Name))
-		path := filepath.Join(f.dir, entry.Name)
-		if entry.Typeflag == tar.TypeDir {
-			require.NoError(t, os.MkdirAll(path, 0o700))
-			continue
-		}
-		content, err := io.ReadAll(archive)
-		require.NoError(t, errors.Join(err, os.WriteFile(path, content, 0o600)))
-	}
+	f := site{t, drilltest.Binary(t), extract(t, sample), keys}
 	// With these, `up` issues every other certificate anew.
 	require.NoError(t, newAuthority(t, layout.Dir(f.dir).Authority()).Issue(layout.Dir(f.dir).Credentials("platform"), pki.Identity{Role: pki.Platform, Name: "host"}))
 
@@ -347,4 +330,27 @@ func (f site) client(name fleet.ClusterName) *clientv3.Client {
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = client.Close() }) // the fleet may be down already
 	return client
+}
+
+// extract returns a new directory with a sample's files.
+func extract(t *testing.T, sample string) string {
+	dir := t.TempDir()
+	packed, err := os.ReadFile(filepath.Join("testdata", sample+".tar.bz2"))
+	require.NoError(t, err)
+	for archive := tar.NewReader(bzip2.NewReader(bytes.NewReader(packed))); ; {
+		entry, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		require.NoError(t, err)
+		require.True(t, filepath.IsLocal(entry.Name))
+		path := filepath.Join(dir, entry.Name)
+		if entry.Typeflag == tar.TypeDir {
+			require.NoError(t, os.MkdirAll(path, 0o700))
+			continue
+		}
+		content, err := io.ReadAll(archive)
+		require.NoError(t, errors.Join(err, os.WriteFile(path, content, 0o600)))
+	}
+	return dir
 }

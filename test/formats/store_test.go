@@ -51,7 +51,7 @@ func TestAJournalGoesOnFromWhatAReleaseStored(t *testing.T) {
 	for _, release := range []string{"9e8158b", "ddde32ba", "0.1"} { // the first stored no record
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
-			store, err := backup.Open(t.Context(), filepath.Join(unpack(t, release, releases[release]).dir, "backups"))
+			store, err := backup.Open(t.Context(), filepath.Join(extract(t, release), "backups"))
 			require.NoError(t, err)
 			defer store.Close()
 			read := func() (backup.Holding, backup.Remains) {

@@ -207,7 +207,7 @@ func testAClaimShutsNoClusterThatNoOtherInstallationCanHaveAddedTo(t *testing.T)
 	require.NoError(t, o.backups.PutSegment(t.Context(), takenCluster, &own, backup.Contents{}))
 	require.ErrorIs(t, o.compareAllWithStore(t.Context(), 0), errLeaderless)
 
-	require.NoError(t, o.backups.NoteSameHistory(t.Context(), takenCluster, takenEnd))
+	require.NoError(t, o.backups.NoteSameHistory(t.Context(), takenCluster, own.Last))
 	require.NoError(t, o.compareAllWithStore(t.Context(), 0), "a member has compared it before")
 	require.Equal(t, fleet.Open, o.bed.Record("a").Phase)
 }

@@ -133,6 +133,7 @@ func (j *Judge) Of(id fleet.MachineID, now time.Time) Standing {
 	defer m.Unlock()
 	age, health := m.age(now, j.began), j.Verdict().Of(m.site)
 	s := Standing{State: m.state, Age: age, Outlived: max(0, m.fell.Sub(now.Add(-age))), Excused: m.heard.IsZero() || age <= j.Allowance(now), CutOff: m.cutOff && health != Sick, Health: health}
+	s.MayStall = m.mayStall(now, max(longestStall+j.Timing().skipped(), j.Allowance(now)))
 	if m.state != Heard && m.judged.After(m.heard) {
 		s.Judged = now.Sub(m.judged)
 	}

@@ -134,3 +134,20 @@ func TestPeersAreAskedAboutLateMachinesAtOnceAndSilentOnesInTurn(t *testing.T) {
 	}
 	require.ElementsMatch(t, silent, asked)
 }
+
+func TestASilentMachineMayOnlyStallForTwoSecondsAndAMomentAfterItsReturn(t *testing.T) {
+	w := watch()
+	require.False(t, w.standing().MayStall)
+	w.pass(longestStall-SweepEvery, NoAnswer)
+	require.Equal(t, Silent, w.state())
+	require.True(t, w.standing().MayStall)
+	w.pass(SweepEvery, NoAnswer)
+	require.False(t, w.standing().MayStall)
+
+	for range Timeout / Beat {
+		w.Heard("m", w.now.Add(time.Millisecond))
+		require.True(t, w.standing().MayStall)
+		w.pass(Beat, Answered)
+	}
+	require.False(t, w.standing().MayStall)
+}

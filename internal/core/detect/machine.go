@@ -50,6 +50,18 @@ func (m *machine) vouchedFor(at moment) bool {
 	return m.vouched.After(m.heard.Add(2*Beat)) && at.now.Sub(m.vouched) < Grace
 }
 
+// longestStall is how long a machine that is only starved may go unheard. The full fleet's were stopped for up to 1.1 s,
+// and their last report can be a beat older than that.
+const longestStall = 2 * Timeout
+
+// mayStall also holds for a Timeout after the machine is heard again, since its members then have yet to find their peers.
+func (m *machine) mayStall(now time.Time, longest time.Duration) bool {
+	if m.missed.After(m.heard) {
+		return !m.heard.IsZero() && now.Sub(m.heard) < longest
+	}
+	return now.Sub(m.missed) < Timeout
+}
+
 func (m *machine) noteUnanswered(asked time.Time) {
 	if m.unanswered.IsZero() {
 		m.unanswered = asked

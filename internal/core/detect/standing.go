@@ -28,6 +28,8 @@ type Standing struct {
 	Judged time.Duration
 	// Excused is set if that means nothing yet: the judge has never heard it, or hears live machines as late.
 	Excused bool
+	// MayStall is set while its silence is no longer than a starved machine's can be, and just after it has ended.
+	MayStall bool
 	// CutOff is set if it is alive, and this operator's requests don't get through.
 	CutOff bool
 	// Health is that of its rack or zone.

@@ -6,11 +6,12 @@ import (
 
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/scheduling"
 )
 
 // A restart or a recovery sends a member's clients away, and they all come back at once. If load was why the member fell
 // silent, that cure brings the next outage. This file has what holds the planner back from it. None of it delays the
-// recovery of a cluster whose voters are dead or out of reach.
+// recovery of a cluster that has lost its majority to one fault.
 
 const (
 	// A cluster's first freeRecoveries within repeatWindow wait for nothing.
@@ -20,6 +21,20 @@ const (
 
 // busy reports whether a member's agent finds it silent, or just heard again, and at work. That ends by itself after detect.BusyLimit.
 func (p *planner) busy(m fleet.Member) bool { return p.Volumes[m.Volume].Busy }
+
+// stalling reports whether a voter's machine may only be starved. Its agent is starved with it, and can't say so. A cluster
+// that can spare no voter raises its alarm for that, but would be back sooner than a recovery could make it whole. Machines
+// that fall silent together, or one after another in a zone, are a sign of a real failure, and are not waited for.
+func (p *planner) stalling(m fleet.Member) bool {
+	s, zone := p.Volumes[m.Volume], p.Machines[m.Machine].Zone
+	if !s.MayStall || s.Where.Machine != m.Machine || s.Moving != nil && s.Moving.Verb == scheduling.Detach || p.zones()[zone].dying() {
+		return false
+	}
+	return !slices.ContainsFunc(p.voters(), func(other fleet.Member) bool {
+		at := p.Machines[other.Machine]
+		return other.Machine != m.Machine && at.overdue() && (at.Zone == zone || p.Volumes[other.Volume].MayStall)
+	})
+}
 
 // unlessBusy lengthens the wait for some members to commit, while one of them is busy.
 func (p *planner) unlessBusy(members []fleet.Member, grace time.Duration) time.Duration {

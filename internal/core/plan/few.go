@@ -70,7 +70,7 @@ func (p *planner) lastVoters() []fleet.Member {
 
 // givenUp reports whether one of the last voters has stopped, and another party misses it too.
 func (p *planner) givenUp(m fleet.Member) bool {
-	return p.Cluster.Phase == fleet.Open && p.stopped(m) && p.lastVoters() != nil && p.alarmed()
+	return p.Cluster.Phase == fleet.Open && p.stopped(m) && p.lastVoters() != nil && p.alarmed() && !p.stalling(m)
 }
 
 // cutApart reports whether each of the last voters says that it has just lost the others, so that no election is worth
@@ -79,6 +79,6 @@ func (p *planner) cutApart() bool {
 	last := p.lastVoters()
 	return last != nil && !slices.ContainsFunc(last, func(m fleet.Member) bool {
 		s := p.Volumes[m.Volume].Member
-		return s == nil || !s.Alarm || s.Quiet > proofGrace || p.busy(m)
+		return s == nil || !s.Alarm || s.Quiet > proofGrace || p.busy(m) || p.stalling(m)
 	})
 }

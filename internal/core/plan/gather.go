@@ -188,7 +188,11 @@ func (p *planner) resumable(m fleet.Member) bool {
 	switch {
 	case s.BadCertificate: // alive, whatever else is wrong
 		return true
-	case p.short(m), p.givenUp(m), s.Agent == nil && s.Member == nil && p.Machines[m.Machine].Suspect && p.alarmed():
+	case p.short(m), p.givenUp(m):
+		return false
+	case s.Agent == nil && p.stalling(m):
+		return true
+	case s.Agent == nil && s.Member == nil && p.Machines[m.Machine].Suspect && p.alarmed():
 		return false
 	case s.Where.Machine != m.Machine || s.Moving != nil && (s.Member == nil && !s.Busy || s.Moving.Verb == scheduling.Detach):
 		return false

@@ -122,6 +122,8 @@ func (m Machine) hasRoom() bool {
 	return !m.Silent && !m.CutOff && !m.Drained && !m.Leaving && m.Volumes < m.Capacity
 }
 
+func (m Machine) overdue() bool { return m.Silent || m.Suspect }
+
 // shunned machines get no new mirror, and those that they keep are moved.
 func (m Machine) shunned() bool { return m.Drained || m.Leaving || m.Health != detect.Well }
 
@@ -153,6 +155,8 @@ type Seen struct {
 	Alarm bool
 	// Busy is as in that report.
 	Busy bool
+	// MayStall is as in the judge's standing of its machine.
+	MayStall bool
 	// Testimony is the latest that this operator took, and TestifiedAt is when.
 	Testimony   *fleet.Testimony
 	TestifiedAt time.Time

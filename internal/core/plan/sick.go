@@ -48,6 +48,7 @@ func (o Observation) withoutSick() Observation {
 	for v, s := range o.Volumes {
 		if o.sick(s.Where.Machine) {
 			s.Agent, s.Member, s.Relayed, s.Vouched, s.Alarm, s.BadCertificate = nil, nil, nil, false, false, false
+			s.MayStall = false
 			if s.Where.Status == scheduling.Available {
 				s.Where.Status = scheduling.Unreachable // no volume is taken from a machine that answers
 			}

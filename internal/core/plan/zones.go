@@ -18,6 +18,8 @@ type zone struct {
 	machines []fleet.MachineID
 	// overdue says for each whether it is silent or suspect.
 	overdue []bool
+	// missed counts those that are.
+	missed int
 	// room is set if any of them has some, well if any of those is in a place that is, and live if any is heard.
 	room, well, live bool
 }
@@ -29,10 +31,16 @@ func (zs Zones) Add(m Machine) {
 		z = new(zone)
 		zs[m.Zone] = z
 	}
-	z.overdue = append(z.overdue, m.Silent || m.Suspect)
+	z.overdue = append(z.overdue, m.overdue())
+	if m.overdue() {
+		z.missed++
+	}
 	z.well = z.well || m.wellWithRoom()
 	z.machines, z.room, z.live = append(z.machines, m.ID), z.room || m.hasRoom(), z.live || !m.Silent
 }
+
+// dying reports whether most of its machines are overdue.
+func (z *zone) dying() bool { return z != nil && 2*z.missed > len(z.machines) }
 
 // has reports whether the text names a zone.
 func (zs Zones) has(text string) bool {

@@ -185,7 +185,7 @@ func (r *Reconciler) complete(seen *plan.Observation, found fleet.Floors) {
 		hint, m := r.view.Sighting(s.Where.Machine, v), c.Member(v)
 		current := hint.Known && m != nil && hint.Identity() == c.Identity(*m)
 		s.Latency, s.Bytes, s.Vouched = hint.Latency, hint.Bytes, current && hint.Serving
-		s.Busy = current && hint.Busy
+		s.Busy, s.MayStall = current && hint.Busy, hint.MayStall
 		s.Alarm = current && hint.Alarm || s.Member != nil && s.Member.Alarm
 		seen.Volumes[v] = s
 	}

@@ -2,6 +2,8 @@ package strain
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -17,6 +19,11 @@ const (
 	lastingAfter = time.Minute
 	// That is done for at most leftAtOnce machines, or one in leftShare. More have a common cause, and would use up the room.
 	leftAtOnce, leftShare = 2, 50
+	// Trouble counts only for the worst fewSlow machines, or one in worstShare. Where many have some, the work that left one would meet it at the next.
+	fewSlow, worstShare = 3, 100
+	// No more than fewSlow are slow at once, or one in slowShare. Since a verdict lasts for wellAfter, that bounds the moves that verdicts bring.
+	// A machine that has been calm for that long gives its place to one that waits.
+	slowShare = 10
 )
 
 // Verdict is an operator's on one machine. The zero value is a machine that is not slow.
@@ -33,6 +40,8 @@ type Panel struct {
 	judged time.Time
 	// leaving counts the machines whose trouble has lasted, and mayLeave is how many is not too many.
 	leaving, mayLeave int
+	// slow counts the machines that are, and waiting those that would be if the budget had room.
+	slow, waiting int
 }
 
 // record is kept for a machine that has lately had trouble.
@@ -52,7 +61,11 @@ func (p *Panel) Judge(readings map[fleet.MachineID]Reading, now time.Time) {
 	passed := min(now.Sub(p.judged), slowAfter/2) // an operator that was paused has seen nothing meanwhile
 	p.judged, p.leaving, p.mayLeave = now, 0, max(leftAtOnce, len(readings)/leftShare)
 	p.noteTroubles(readings, passed, now)
-	for id, c := range p.cases {
+	room := max(fewSlow, len(readings)/slowShare) - p.slow
+	wanted := p.waiting - room
+	p.slow, p.waiting = 0, 0
+	for _, id := range slices.Sorted(maps.Keys(p.cases)) {
+		c := p.cases[id]
 		if c.last.Before(now) {
 			c.total -= passed / forgiveness
 		}
@@ -60,27 +73,33 @@ func (p *Panel) Judge(readings map[fleet.MachineID]Reading, now time.Time) {
 		switch calm := now.Sub(c.last); {
 		case !answers || calm > c.hold+longestHold:
 			delete(p.cases, id)
+			continue
+		case !c.slow && c.total >= slowAfter && room <= 0:
+			p.waiting++
 		case !c.slow && c.total >= slowAfter:
-			c.slow, c.hold = true, min(max(2*c.hold, wellAfter), longestHold)
-		case c.slow && calm > c.hold:
-			c.slow, c.total = false, 0
+			c.slow, c.hold, room = true, min(max(2*c.hold, wellAfter), longestHold), room-1
+		case c.slow && (calm > c.hold || calm > wellAfter && wanted > 0):
+			c.slow, c.total, wanted = false, 0, wanted-1
 		case c.total >= lastingAfter && calm < slowAfter:
 			c.hold = longestHold // or else, as the emptiest machine, it would soon get the next members
 			p.leaving++
+		}
+		if c.slow {
+			p.slow++
 		}
 	}
 }
 
 func (p *Panel) noteTroubles(readings map[fleet.MachineID]Reading, passed time.Duration, now time.Time) {
-	var peers *Reading
+	var others *peers
 	for id, r := range readings {
 		if r.Trouble == NoTrouble {
 			continue
 		}
-		if peers == nil {
-			peers = new(middleOf(readings))
+		if others == nil {
+			others = new(peersOf(readings))
 		}
-		if !r.standsOutFrom(*peers) {
+		if !r.standsOutFrom(*others) {
 			continue
 		}
 		if p.cases == nil {
@@ -90,12 +109,14 @@ func (p *Panel) noteTroubles(readings map[fleet.MachineID]Reading, passed time.D
 			p.cases[id] = new(record)
 		}
 		c := p.cases[id]
-		c.total, c.last, c.own, c.peers = max(c.total, 0)+passed, now, r, *peers
+		c.total, c.last, c.own, c.peers = max(c.total, 0)+passed, now, r, others.middle
 	}
 }
 
-// middleOf returns the fleet's median waits and withheld share. So if most machines are slow, none stands out.
-func middleOf(readings map[fleet.MachineID]Reading) Reading {
+// peers has the fleet's median waits and withheld share, and those at which its worst machines begin.
+type peers struct{ middle, worst Reading }
+
+func peersOf(readings map[fleet.MachineID]Reading) (p peers) {
 	var syncs, delays []time.Duration
 	var withheld []Percent
 	for _, r := range readings {
@@ -104,14 +125,26 @@ func middleOf(readings map[fleet.MachineID]Reading) Reading {
 		}
 		delays, withheld = append(delays, r.Delay), append(withheld, r.Withheld)
 	}
-	return Reading{Sync: Median(syncs), Delay: Median(delays), Withheld: Median(withheld)}
+	p.middle.Sync, p.worst.Sync = middleAndWorst(syncs)
+	p.middle.Delay, p.worst.Delay = middleAndWorst(delays)
+	p.middle.Withheld, p.worst.Withheld = middleAndWorst(withheld)
+	return p
 }
 
-func (r Reading) standsOutFrom(peers Reading) bool {
-	if r.Trouble == SlowDisk {
-		return Slower(r.Sync, peers.Sync)
+func middleAndWorst[T ~int64 | ~uint32](figures []T) (middle, worst T) {
+	if len(figures) == 0 {
+		return 0, 0
 	}
-	return Slower(r.Delay, peers.Delay) || r.Withheld >= max(muchWithheld, slowFactor*peers.Withheld)
+	middle = Median(figures) // which sorts them
+	return middle, figures[max(len(figures)-max(fewSlow, len(figures)/worstShare), 0)]
+}
+
+// standsOutFrom reports whether a machine is among the worst, and far worse than most. So if most machines are slow, none stands out.
+func (r Reading) standsOutFrom(p peers) bool {
+	if r.Trouble == SlowDisk {
+		return Slower(r.Sync, p.middle.Sync) && r.Sync >= p.worst.Sync
+	}
+	return Slower(r.Delay, p.middle.Delay) && r.Delay >= p.worst.Delay || r.Withheld >= max(muchWithheld, slowFactor*p.middle.Withheld, p.worst.Withheld)
 }
 
 // Of returns the verdict on a machine.

@@ -128,3 +128,10 @@ func TestTheLoadIsOfTheTighterLimit(t *testing.T) {
 	require.Equal(t, Load{CPU: 25, Written: 50}, Counters{Cores: 16 * s, Written: 101}.LoadSince(Counters{Written: 1}, 2*s, 200))
 	require.Equal(t, Load{CPU: 100}, Counters{Cores: 16 * s, Quota: 2 * s, Written: 101}.LoadSince(Counters{}, 2*s, 200))
 }
+
+func TestAMachineThatHasLongBeenCalmGivesItsPlaceToOneThatIsSlow(t *testing.T) {
+	b := newBench()
+	require.Len(t, b.run(2*time.Minute, slowDisk, slowDisk, slowDisk), fewSlow)
+	require.Equal(t, []int{0, 1, 2}, b.run(wellAfter-time.Second, well, well, well, slowDisk), "the budget is spent")
+	require.Equal(t, []int{1, 2, 3}, b.run(2*time.Second, well, well, well, slowDisk))
+}

@@ -167,7 +167,7 @@ func (h *heralds) tell(ctx context.Context, c *fleet.Cluster) *message.HeirReply
 	return &reply
 }
 
-// showWill lets the heir of a will that has just been made connect to those whom it would call. Nothing waits for it.
+// showWill lets the heir of a will that has just been made or amended connect to those whom it would call. Nothing waits for it.
 func (o *Operator) showWill(ctx context.Context, c *fleet.Cluster) {
 	word, _ := plan.WordOf(c, nil, o.hints.machines())
 	if _, err := ask(ctx, commandTimeout, api.ShowWill, o.Agents, word.Agents[c.Will.HeirsMachine()], word); err != nil {

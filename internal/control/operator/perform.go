@@ -192,7 +192,7 @@ func (w *worker) recorded(ctx context.Context, before, after *reconcile.Record) 
 			w.o.inventory.forget(r.Volume)
 		}
 	}
-	if after.Will.At(fleet.WillMade) && !before.Will.At(fleet.WillMade) {
+	if after.Will.At(fleet.WillMade) && (!before.Will.At(fleet.WillMade) || !slices.Equal(before.Will.Mirrors, after.Will.Mirrors)) {
 		go w.o.showWill(ctx, &after.Cluster)
 	}
 	w.o.archiveUpToMirrors(before.Cluster, after.Cluster)

@@ -148,13 +148,11 @@ func (w *Will) Covers(lost func(Site) bool) bool {
 	return spared && min(taken, witnesses) >= Majority(len(w.Voters))
 }
 
-// MayHaveWill reports whether the cluster is open, with nothing under way and nothing in doubt. After a rebuild of the
-// ledger that holds only once a generation has begun, since until then the record may not know which mirrors are in force.
+// MayHaveWill reports whether the cluster is open, with no change of members under way and nothing in doubt. After a rebuild of
+// the ledger that holds only once a generation has begun, since until then the record may not know which mirrors are in force.
+// A mirror that is attaching or released is no obstacle, since it is no evidence.
 func (c *Cluster) MayHaveWill() bool {
-	changing := c.Proposal != nil || slices.ContainsFunc(c.Members, func(m Member) bool { return m.Role != Voter || m.Short }) ||
-		slices.ContainsFunc(c.Mirrors, func(m Mirror) bool {
-			return m.Of.Generation() == c.Generation && (m.State == Attaching || m.State == Released)
-		})
+	changing := c.Proposal != nil || slices.ContainsFunc(c.Members, func(m Member) bool { return m.Role != Voter || m.Short })
 	return c.ServesOwnHistory() && c.Blocked == nil && c.SkipTo == 0 && !changing
 }
 

@@ -27,15 +27,20 @@ func WillDue(o Observation) bool {
 
 // LacksWill reports whether an open cluster would lose its quorum with one place, and has no will that could take effect.
 func LacksWill(c *fleet.Cluster, machines map[fleet.MachineID]Machine) bool {
-	if c.Phase != fleet.Open || c.Deleting || c.Will.At(fleet.WillMade, fleet.WillInEffect) && c.WillStands() {
+	if c.Phase != fleet.Open || c.Deleting {
 		return false
 	}
-	_, exposed := (&planner{Observation: Observation{Machines: machines}, next: *c}).majoritysPlace()
-	return exposed
+	place, exposed := (&planner{Observation: Observation{Machines: machines}, next: *c}).majoritysPlace()
+	return exposed && (!c.Will.At(fleet.WillMade, fleet.WillInEffect) || !c.WillStands() || !covers(c.Will, place))
+}
+
+func covers(w *fleet.Will, place fleet.Place) bool {
+	return w.Covers(func(s fleet.Site) bool { return s.Within(place) })
 }
 
 // tendWill comes last in a pass, since the will must describe the record as that pass leaves it.
 func (p *planner) tendWill() {
+	p.amendWill()
 	w, healthy := p.next.Will, p.out.Verdict == None
 	switch {
 	case w == nil && healthy && p.wantsWills():
@@ -50,9 +55,37 @@ func (p *planner) tendWill() {
 	}
 }
 
+// amendWill keeps a will up with its cluster's mirrors, in the same write that changes them. So the cluster has its
+// will all through a mirror's move, and needs no new standbys.
+func (p *planner) amendWill() {
+	w := p.next.Will
+	if !w.At(fleet.WillDrafted, fleet.WillMade) {
+		return
+	}
+	if mirrors := p.mirrorsForWill(); !slices.EqualFunc(mirrors, w.Mirrors, func(a, b fleet.WillMirror) bool { return a.ID == b.ID }) {
+		p.next.Will = new(*w)
+		p.next.Will.Mirrors = mirrors
+	}
+}
+
+func (p *planner) mirrorsForWill() (mirrors []fleet.WillMirror) {
+	for _, m := range p.next.InForce(p.next.Generation) {
+		mirrors = append(mirrors, fleet.WillMirror{ID: m.ID, Of: m.Of.Volume, Site: p.Machines[m.Keeper].Site()})
+	}
+	return mirrors
+}
+
+// willCovers reports whether the will covers the loss that it is for, or may once a mirror that is attaching is in force.
+func (p *planner) willCovers() bool {
+	place, exposed := p.majoritysPlace()
+	return exposed && covers(p.next.Will, place) || slices.ContainsFunc(p.next.Mirrors, func(m fleet.Mirror) bool {
+		return m.State == fleet.Attaching && m.Of.Generation() == p.next.Generation
+	})
+}
+
 // willIsUnfit reports whether the will could not take effect, or would rest on a keeper that is not to be relied on.
 func (p *planner) willIsUnfit() bool {
-	return !p.wantsWills() || !p.next.WillStands() || p.willCouldBeQuicker() || slices.ContainsFunc(p.next.Will.Standbys, func(s fleet.WillMirror) bool {
+	return !p.wantsWills() || !p.next.WillStands() || !p.willCovers() || p.willCouldBeQuicker() || slices.ContainsFunc(p.next.Will.Standbys, func(s fleet.WillMirror) bool {
 		keeper := p.Machines[s.Site.Machine]
 		return keeper.ID == "" || keeper.Silent || keeper.shunned()
 	})
@@ -106,7 +139,7 @@ func (p *planner) draft(tenureOf func(fleet.Member) (fleet.Tenure, fleet.Starts)
 	if !exposed || !c.Settled() || !c.MayHaveWill() {
 		return nil
 	}
-	w := &fleet.Will{ID: fleet.WillID(p.Nonce), Stage: fleet.WillDrafted}
+	w := &fleet.Will{ID: fleet.WillID(p.Nonce), Stage: fleet.WillDrafted, Mirrors: p.mirrorsForWill()}
 	var survivors []fleet.Member
 	for _, m := range c.Members {
 		voter := fleet.WillVoter{Volume: m.Volume, Member: m.ID, Site: p.Machines[m.Machine].Site()}
@@ -121,9 +154,6 @@ func (p *planner) draft(tenureOf func(fleet.Member) (fleet.Tenure, fleet.Starts)
 	if len(survivors) == 0 {
 		return nil
 	}
-	for _, m := range c.InForce(c.Generation) {
-		w.Mirrors = append(w.Mirrors, fleet.WillMirror{ID: m.ID, Of: m.Of.Volume, Site: p.Machines[m.Keeper].Site()})
-	}
 	heir := c.Identity(slices.MinFunc(survivors, func(a, b fleet.Member) int {
 		return cmp.Or(p.byPace(a, b), p.byCalls(a, b), cmp.Compare(a.Address.HeirOrder(), b.Address.HeirOrder()))
 	}))
@@ -136,7 +166,7 @@ func (p *planner) draft(tenureOf func(fleet.Member) (fleet.Tenure, fleet.Starts)
 		}
 		taken, w.Standbys = append(taken, site), append(w.Standbys, fleet.WillMirror{ID: fleet.MirrorID(p.Nonce) + suffix, Of: heir.Volume, Site: site})
 	}
-	if !w.Covers(func(s fleet.Site) bool { return s.Within(place) }) {
+	if !covers(w, place) {
 		return nil
 	}
 	return w

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/scheduling"
 )
 
 func TestNoWillIsWantedUnlessThePolicyAndTheFleetsVersionAllow(t *testing.T) {
@@ -67,4 +69,43 @@ func TestAnHeirsOpeningIsDatedFromWhenItServed(t *testing.T) {
 	require.Equal(t, down.Add(3*time.Second), decidedAt(down.Add(time.Second)))
 	require.Equal(t, recorded, decidedAt(down.Add(-time.Hour)), "its clock is behind")
 	require.Equal(t, recorded, decidedAt(down.Add(time.Hour)), "its clock is ahead")
+}
+
+// willed is a cluster with a majority in one zone, whose will is made. Machines 4 to 8 could keep its mirrors.
+func willed(zones ...int) *scene {
+	s := laidOut(len(zones), append(zones, 1, 2)...)
+	for n := len(zones) + 3; n <= len(zones)+5; n++ {
+		s.Machines[machineID(n)] = Machine{Machine: scheduling.Machine{ID: machineID(n), Zone: "z2", Rack: fleet.Rack(fmt.Sprint("r", n)), Agent: fmt.Sprint("agent", n)}}
+	}
+	for _, seen := range s.Volumes {
+		seen.Agent.Tenure = "t"
+	}
+	s.Policy.Wills, s.Policy.Version = true, fleet.Version02
+	s.makeWill()
+	return s
+}
+
+func (s *scene) makeWill() {
+	s.settleMirrors()
+	for _, standby := range s.Cluster.Will.Standbys {
+		s.keeperSays(fleet.MirrorTestimony{ID: standby.ID, Unused: true})
+	}
+	s.next()
+}
+
+func TestAWillStandsAllThroughAMirrorsMove(t *testing.T) {
+	s := willed(0, 0, 1)
+	made, old := s.Cluster.Will, s.Cluster.Mirrors[0]
+	s.machine(int(old.Keeper[1]-'0'), func(m *Machine) { m.Pace = slowNow })
+	for range 6 {
+		s.obey()
+		require.False(t, LacksWill(&s.Cluster, s.Machines), "%+v", s.Cluster.Mirrors)
+		require.Equal(t, made.Standbys, s.Cluster.Will.Standbys)
+	}
+	require.Nil(t, s.Cluster.Mirror(old.ID))
+	require.Equal(t, old.ID, made.Mirrors[0].ID, "copies of a record share their will")
+
+	s.Cluster.Spec.Mirror = fleet.MirrorNone
+	s.settleMirrors()
+	require.Nil(t, s.Cluster.Will, "it would cover nothing")
 }

@@ -23,6 +23,11 @@ func heirsPass(word message.Word) *pass {
 func (w *world) heirActs(word message.Word) {
 	w.count("heir acts")
 	c, will := w.ledger.record, word.Record.Will
+	for _, m := range word.Record.Mirrors {
+		if m.Of.Generation() == word.Record.Generation && (m.State == fleet.Attaching || m.State == fleet.Released) {
+			w.count("heir acts with a mirror " + string(m.State))
+		}
+	}
 	runsOn := c.Phase == fleet.Open && c.Generation == word.Record.Generation && (!c.Will.At(fleet.WillInEffect) || c.Will.ID != will.ID)
 	if runsOn && !w.afterForgetting("an heir's act") {
 		w.breach("an heir acts only on a will in effect", "will %s is not, in %s", will.ID, describe(c))

@@ -11,6 +11,7 @@ import (
 // aimedAtWills each bring about a trap that the model of wills found, and that chance meets in too few seeds.
 var aimedAtWills = []fault{
 	{"zone dies under a will", withWill(func(w *world, _ *fleet.Will) { w.death(w.willsZone()) })},
+	{"zone is lost while a mirror moves", withWill(loseZoneAmidMove)},
 	{"heir is behind", withWill(leaveHeirBehind)},
 	{"old keeper forgets the heir's seal", withWill(forgetHeirsSeal)},
 	{"heir reaches one standby", withWill(reachOneStandby)},
@@ -74,6 +75,26 @@ func leaveHeirBehind(w *world, will *fleet.Will) {
 	w.idleOperators()
 	w.every(nil, 100*ms, w.request)
 	w.alarmHeir(will, w.judgeWillsZone)
+}
+
+// loseZoneAmidMove drains or stalls a keeper, and takes the zone away, truly or not, at some point of its mirror's move.
+func loseZoneAmidMove(w *world, will *fleet.Will) {
+	keeper := w.machine(pick(w, will.Mirrors).Site.Machine)
+	if w.mix.impatient = w.chance(0.3); w.mix.impatient {
+		w.stallBriefly(keeper)
+	} else {
+		w.upkeep.drained[keeper.host]++
+		w.until("the keeper's drain", func() { w.upkeep.drained[keeper.host]-- })
+	}
+	w.every(nil, 100*ms, w.request)
+	w.at(pick(w, []string{"noted", "aligned"}), func() {
+		w.after(nil, w.between(0, 300*ms), func() {
+			if w.calm == 0 {
+				w.idleOperators()
+				w.inject(pick(w, zoneLosses), aim{})
+			}
+		})
+	})
 }
 
 // forgetHeirsSeal puts the old keepers' disks back to just before the seal, while the old majority is alive.

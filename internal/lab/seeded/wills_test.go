@@ -72,3 +72,11 @@ func TestAnHeirOpensWithNoOperatorOnTheWay(t *testing.T) {
 		require.Positive(t, result.Counts["ended with a write"], "seed %d", s)
 	}
 }
+
+func TestAnHeirActsWhileAMirrorMoves(t *testing.T) {
+	const blow = "zone is lost while a mirror moves"
+	sum := runSeeds(blow, *first, max(*seeds/200, 100))
+	sum.check(t, blow)
+	require.Positive(t, sum.counts["heir acts with a mirror attaching"])
+	require.Positive(t, sum.counts["heir acts with a mirror released"])
+}

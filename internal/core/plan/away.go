@@ -15,6 +15,7 @@ const zoneGrace = 30 * time.Second
 // waitForZone leaves a voter whose whole zone is away where it is, for now. Anywhere else it would
 // give one zone a majority, and take a full copy to bring back. All that it would add meanwhile is cover
 // for the loss of one more machine or rack, so it waits while mirrors give that, for as long as the copy would take.
+// It does not wait while the cluster's writes are held up by a slow machine for want of it.
 func (p *planner) waitForZone(m fleet.Member, databaseBytes int64) (waiting bool) {
 	s := p.Volumes[m.Volume]
 	if m.Role != fleet.Voter || m.Evict != nil || s.Member != nil || s.Moving != nil || !p.silent(m.Volume) || p.gone(m.Volume) {
@@ -42,7 +43,7 @@ func (p *planner) waitForZone(m fleet.Member, databaseBytes int64) (waiting bool
 		}
 	}
 	over := p.wait(p.watchOf(silent, m.Volume, true, grace))
-	if over {
+	if over || p.needsSlowVoter() {
 		return false
 	}
 	p.heldBack = fmt.Sprintf("%s waits up to %s for zone %s to return, since it would give another zone a majority", m.Volume, grace, home)

@@ -20,7 +20,7 @@ func (p *planner) withQuorum(quorum message.MemberState) {
 	class := admission.Background
 	sound := p.members(func(m fleet.Member) bool { return m.Role == fleet.Voter && p.defect(m) == nil })
 	switch {
-	case len(sound) <= fleet.Majority(voters):
+	case len(sound) <= fleet.Majority(voters), p.needsSlowVoter():
 		class = admission.Fragile
 	case serving <= fleet.Majority(voters):
 		class = admission.NoSpare

@@ -45,7 +45,15 @@ func (t Topology) offSlowMachine(c fleet.Cluster, members spread, fit func(fleet
 	return nil
 }
 
-// willCouldBeQuicker reports whether the will rests on a machine that has long been slow, and a new one would rest on fewer.
+// needsSlowVoter reports whether each write waits for a slow machine, since the cluster has one voter there and none to spare.
+// Only a further voter ends that.
+func (p *planner) needsSlowVoter() bool {
+	serving := p.members(p.serving)
+	return len(serving) <= fleet.Majority(len(p.voters())) && slices.ContainsFunc(serving, func(m fleet.Member) bool { return p.Machines[p.machineOf(m)].Pace.Slow })
+}
+
+// willCouldBeQuicker reports whether a new will would have an heir on a machine that is not slow, where this one's is. A standby can
+// be replaced once the heir serves, so a will is made again for that only if its machine has long been slow.
 func (p *planner) willCouldBeQuicker() bool {
 	slowIn := func(w *fleet.Will) (slow int, lasting bool) {
 		sites := []fleet.Site{w.Voter(w.Heir.Volume).Site}
@@ -58,7 +66,8 @@ func (p *planner) willCouldBeQuicker() bool {
 		return slow, lasting
 	}
 	slow, lasting := slowIn(p.next.Will)
-	if !lasting {
+	slowHeir := func(w *fleet.Will) bool { return p.Machines[w.HeirsMachine()].Pace.Slow }
+	if !lasting && !slowHeir(p.next.Will) {
 		return false
 	}
 	next := p.draft(func(m fleet.Member) (fleet.Tenure, fleet.Starts) { return p.next.Will.Voter(m.Volume).Tenure, 0 })
@@ -66,5 +75,5 @@ func (p *planner) willCouldBeQuicker() bool {
 		return false
 	}
 	fewer, _ := slowIn(next)
-	return fewer < slow
+	return lasting && fewer < slow || slowHeir(p.next.Will) && !slowHeir(next)
 }

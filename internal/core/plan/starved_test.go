@@ -1,11 +1,14 @@
 package plan
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"requorum/internal/core/admission"
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/strain"
 )
 
 // stall silences machines that have only just been heard, and has the other voters raise their alarms.
@@ -56,4 +59,29 @@ func TestAVoterWhoseMachineHasJustWokenGetsAMomentToFindItsPeers(t *testing.T) {
 			require.Equal(t, woken, s.Cluster.Phase == fleet.Open, "%s: %s", name, s.last.Conclusion)
 		}
 	}
+}
+
+func TestAWillGetsAnotherHeirAsSoonAsItsOwnIsOnASlowMachine(t *testing.T) {
+	s := willed(0, 0, 0, 1, 2)
+	first := s.Cluster.Will
+	s.pace(slowNow, 4, 5)
+	require.False(t, WillDue(s.Observation), "no survivor is quicker")
+	other := map[fleet.VolumeID]int{vol(4): 5, vol(5): 4}[first.Heir.Volume]
+	s.pace(strain.Verdict{}, other)
+	require.True(t, WillDue(s.Observation))
+	s.makeWill()
+	require.Equal(t, vol(other), s.Cluster.Will.Heir.Volume)
+	require.False(t, WillDue(s.Observation))
+}
+
+func TestABareMajorityThatNeedsASlowMachineGetsItsThirdVoterFirst(t *testing.T) {
+	s := laidOut(3, 0, 1, 2, 0, 1)
+	s.kill(3)
+	s.settleMirrors()
+	require.Empty(t, s.after(2*silentGrace), "it waits for the zone")
+	s.pace(slowNow, 2)
+	s.after(silentGrace)
+	i := slices.IndexFunc(s.last.Steps, func(step Step) bool { return step.Volume == vol(3) && step.Schedule != "" })
+	require.GreaterOrEqual(t, i, 0, s.last.Conclusion)
+	require.Equal(t, admission.Fragile, s.last.Steps[i].Class)
 }

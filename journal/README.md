@@ -56,6 +56,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Acting sooner where a mistake is cheap](decisions/acting-sooner.md). One machine, one process, one disk, and the budget for being wrong.
 - [Leaving a sick zone](decisions/leaving-a-sick-zone.md). Packet loss and delay.
 - [No write waits for one slow machine](decisions/slow-machines.md). A member that steps aside, and a verdict against the fleet's median.
+- [Hosts that are starved at random](decisions/starved-hosts.md). Why one silent machine closed generations, and why half of the fleet was slow.
 - [Seeing a bad leader](decisions/bad-leaders.md). A leader that is alive and useless.
 - [Health is progress, and every wait ends](decisions/every-wait-ends.md). Members that are slow or hung, and not dead.
 - [Work on a long entry is progress](decisions/a-long-entry-is-progress.md). Telling a busy member from a hung one.

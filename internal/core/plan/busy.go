@@ -25,6 +25,7 @@ func (p *planner) busy(m fleet.Member) bool { return p.Volumes[m.Volume].Busy }
 // stalling reports whether a voter's machine may only be starved. Its agent is starved with it, and can't say so. A cluster
 // that can spare no voter raises its alarm for that, but would be back sooner than a recovery could make it whole. Machines
 // that fall silent together, or one after another in a zone, are a sign of a real failure, and are not waited for.
+// Another zone's death is no such sign, since the work that it brings makes machines stall.
 func (p *planner) stalling(m fleet.Member) bool {
 	s, zone := p.Volumes[m.Volume], p.Machines[m.Machine].Zone
 	if !s.MayStall || s.Where.Machine != m.Machine || s.Moving != nil && s.Moving.Verb == scheduling.Detach || p.zones()[zone].dying() {
@@ -32,7 +33,7 @@ func (p *planner) stalling(m fleet.Member) bool {
 	}
 	return !slices.ContainsFunc(p.voters(), func(other fleet.Member) bool {
 		at := p.Machines[other.Machine]
-		return other.Machine != m.Machine && at.overdue() && (at.Zone == zone || p.Volumes[other.Volume].MayStall)
+		return other.Machine != m.Machine && at.overdue() && (at.Zone == zone || p.Volumes[other.Volume].MayStall && !p.zones()[at.Zone].dying())
 	})
 }
 

@@ -32,6 +32,7 @@ func TestOnlyAMachineThatFallsSilentByItselfIsWaitedFor(t *testing.T) {
 		"one of a bare majority":     {[]int{0, 1, 2, 1, 2}, func(s *scene) { s.kill(1); s.stall(2) }, true},
 		"the same, for too long":     {[]int{0, 1, 2, 1, 2}, func(s *scene) { s.kill(1); s.stall(2); s.see(2, func(v *Seen) { v.MayStall = false }) }, false},
 		"the same, with its zone":    {[]int{0, 1, 2, 1, 2}, func(s *scene) { s.kill(1); s.stall(2); s.machine(4, func(m *Machine) { m.Suspect = true }) }, false},
+		"one, as another zone dies":  {[]int{0, 1, 2, 1, 2}, func(s *scene) { s.stall(1, 2) }, true},
 		"two voters at once":         {[]int{0, 1, 2, 1, 0}, func(s *scene) { s.stall(1, 2) }, false},
 		"the second voter of a zone": {[]int{0, 0, 2, 0, 0}, func(s *scene) { s.kill(1); s.stall(2) }, false},
 	} {

@@ -27,6 +27,8 @@ type beating struct {
 	cut     func(operator int, machine string) bool
 	// unread is set while the judges take no report.
 	unread bool
+	// beatless is a machine whose beats are lost, though its reports arrive.
+	beatless fleet.MachineID
 	// owed has the machines whose beat fell due while they were stopped, and owes those whose report did.
 	owed, owes map[fleet.MachineID]bool
 }
@@ -74,7 +76,7 @@ func (f *beating) speak() {
 			if !beats && !reports || f.stopped(string(site.Machine)) || f.stopped(operatorNames[i]) || f.cut(i, string(site.Machine)) {
 				continue
 			}
-			if beats {
+			if beats && site.Machine != f.beatless {
 				j.Beat(site.Machine, f.now)
 			}
 			if reports && !f.unread {

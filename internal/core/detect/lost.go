@@ -105,7 +105,7 @@ func (j *Judge) watchMachines(now time.Time, step, suspectAfter time.Duration) {
 		case beater != nil && beater.heard.After(w.heard):
 			l.end(w, beater.heard)
 			continue
-		case beater == nil && heard.After(w.heard):
+		case heard.After(w.heard) && (beater == nil || heard.Sub(beater.heard) > Beat): // or else each gap between its reports would lose it
 			l.end(w, heard)
 			continue
 		case heard.After(w.heard): // only its beats are held up, or this was its last word

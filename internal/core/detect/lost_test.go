@@ -161,3 +161,13 @@ func TestTheMeasuredSilencesStayWithinTheBudget(t *testing.T) {
 		assert.LessOrEqual(t, float64(verdicts)/hours, 4.0, name)
 	}
 }
+
+func TestAMachineWhoseReportsArriveIsNotLostAgainAndAgainForItsBeats(t *testing.T) {
+	f := newBeating(3, 1, 3)
+	f.beatless = "z0r0m1"
+	for range Timeout / time.Millisecond {
+		f.lose(time.Millisecond)
+	}
+	lost, _ := f.lose(Grace)
+	require.Empty(t, lost)
+}

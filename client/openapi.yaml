@@ -216,6 +216,7 @@ components:
         members: {type: integer, enum: [3, 5], default: 3}
         priority: {type: integer, description: Higher recovers first.}
         labels: {type: object, maxProperties: 16, additionalProperties: {type: string}}
+        pool: {type: string, description: The only machines that it may use. By default those are the ones that joined no pool.}
         layout: {type: array, items: {type: string}, description: "A zone, rack or machine for each first member."}
         mirror: {type: string, enum: [exposed, all, none]}
         quota: {type: string, examples: [8GiB]}

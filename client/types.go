@@ -7,6 +7,8 @@ type Spec struct {
 	Members  int               `json:"members,omitempty"`
 	Priority int               `json:"priority,omitempty"`
 	Labels   map[string]string `json:"labels,omitempty"`
+	// Pool names the only machines that it may use. By default those are the ones that joined no pool.
+	Pool string `json:"pool,omitempty"`
 	// Layout has a zone, rack or machine for each member. It counts only when the cluster is created.
 	Layout []string `json:"layout,omitempty"`
 	// Mirror is exposed, all or none.

@@ -57,6 +57,11 @@ machines:
     requests: {cpu: "4", memory: 16Gi}
     limits: {memory: 16Gi}
 
+# Further machines, which run only the clusters that name their pool. Each pool takes any of the values of machines above,
+# except serviceAccountAnnotations, and has those for the ones that it leaves out. For example:
+#   gold: {perZone: 1, nodeSelector: {tier: gold}}
+pools: {}
+
 operators:
   storage: 20Gi
   storageClass: ""

@@ -70,6 +70,9 @@ func joinCommand(g *globals) *cobra.Command {
 			if !gateway && (m.Zone == "" || m.Host == "") {
 				return fleet.Refuse(fleet.Invalid, "a machine needs --zone and --host, and a gateway --gateway")
 			}
+			if gateway && m.Pool != "" {
+				return fleet.Refuse(fleet.Invalid, "a gateway serves every cluster, and joins no pool")
+			}
 			token, err := readToken(cmd, tokenFile)
 			if err != nil {
 				return err
@@ -115,6 +118,7 @@ func joinCommand(g *globals) *cobra.Command {
 	f.StringVar(&name, "name", "", "its `NAME` in the fleet (default: the host's)")
 	f.StringVar((*string)(&m.Zone), "zone", "", "its `ZONE`. A gateway prefers the members there")
 	f.StringVar((*string)(&m.Rack), "rack", "", "its `RACK` (default: one for the whole zone)")
+	f.StringVar((*string)(&m.Pool), "pool", "", "the `POOL` whose clusters alone it runs (default: those that name no pool)")
 	f.StringVar(&m.Host, "host", "", "the IP address or name by which others reach it")
 	f.IntVar(&m.Port, "port", hosts.DefaultPort, "the first of its ports. It uses 10, and 6 more for each volume of its capacity")
 	f.IntVar(&m.Capacity, "capacity", defaultCapacity, "the most volumes that it may have")
@@ -132,7 +136,7 @@ func defaultToSite(cmd *cobra.Command, site hosts.Site, tagged bool) (err error)
 	was, _ := site.Read() // Join reports a failure
 	var had map[string]any
 	if m := was.Machine; m != nil {
-		had = map[string]any{"name": m.ID, "rack": m.Rack, "port": m.Port, "capacity": m.Capacity}
+		had = map[string]any{"name": m.ID, "rack": m.Rack, "pool": m.Pool, "port": m.Port, "capacity": m.Capacity}
 	} else if g := was.Gateway; g != nil {
 		had = map[string]any{"name": g.Name, "zone": g.Zone, "bind": g.Bind, "shared-port": g.SharedPort}
 	}
@@ -201,7 +205,7 @@ func machinesCommand(g *globals) *cobra.Command {
 			view, _ := client.Overview(cmd.Context()) // without it the bytes and the health are left out
 			all := withRoom(joined, view)
 			return g.print(cmd, all, func(w io.Writer) {
-				table := newColumns(w, "NAME", "ZONE", "RACK", "HOST", "VOLUMES", "STATE", "MIRRORS", "RELEASE", "DISK FREE", "MEMORY FREE")
+				table := newColumns(w, "NAME", "ZONE", "RACK", "HOST", "VOLUMES", "STATE", "MIRRORS", "RELEASE", "DISK FREE", "MEMORY FREE", "POOL")
 				for _, m := range all {
 					state := cmp.Or(m.Health, "answers")
 					if m.Expired {
@@ -210,7 +214,7 @@ func machinesCommand(g *globals) *cobra.Command {
 						state = "silent"
 					}
 					table.row(m.ID, m.Zone, m.Rack, m.Host, fmt.Sprintf("%d of %d", m.Volumes, m.Capacity), state, m.Mirrors, orDash(m.Release),
-						partOf(m.Disk.Free, m.Disk.Size), partOf(m.Memory.Free, m.Memory.Size))
+						partOf(m.Disk.Free, m.Disk.Size), partOf(m.Memory.Free, m.Memory.Size), orDash(string(m.Pool)))
 				}
 				table.flush()
 			})

@@ -74,6 +74,7 @@ spec:
                     connections: {type: integer, minimum: 1, maximum: 1000000, description: The most connections that each member keeps. The default is 30000.}
                     watches: {type: integer, minimum: 1, maximum: 10000000, description: The most watches that each member keeps. The default is 500000.}
                 clientCA: {type: string, maxLength: 65536, description: "The PEM certificates of the tenant's own authorities, whose clients the cluster admits too. A change restarts no member."}
+                pool: {type: string, maxLength: 20, pattern: '^([a-z0-9]([a-z0-9-]*[a-z0-9])?)?$', description: "One of the chart's pools, whose machines are the only ones that it may use. A change moves its members."}
                 layout: {type: array, maxItems: 5, items: {type: string}, description: A zone or node for each first member. By default they are spread.}
                 mirror: {type: string, enum: [exposed, all, none]}
                 deletionPolicy:

@@ -147,6 +147,7 @@ func adopt(c *fleet.Cluster, spec fleet.Spec) (changed bool, err error) {
 	changed = len(changes(c.Spec, spec)) > 0
 	c.Spec.Members, c.Spec.Priority, c.Spec.Tuning, c.Spec.Mirror = spec.Members, spec.Priority, spec.Tuning, spec.Mirror
 	c.Spec.Retention, c.Spec.Labels, c.Spec.Limits, c.Spec.ClientCA = spec.Retention, spec.Labels, spec.Limits, spec.ClientCA
+	c.Spec.Pool = spec.Pool
 	return changed, nil
 }
 
@@ -210,7 +211,7 @@ func checkSpec(spec, had fleet.Spec) error {
 	case spec.Tuning.LogLevel != "" && !slices.Contains(fleet.LogLevels, spec.Tuning.LogLevel):
 		return fleet.Refuse(fleet.Invalid, "%q has the log level %.20q, which is not one of %v", spec.Name, spec.Tuning.LogLevel, fleet.LogLevels)
 	}
-	return cmp.Or(checkMirror(spec.Mirror), spec.Labels.Check(), api.CheckName(spec.Name))
+	return cmp.Or(checkMirror(spec.Mirror), spec.Labels.Check(), spec.Pool.Check(), api.CheckName(spec.Name))
 }
 
 // checkVersion refuses what a member of the fleet's oldest release could not obey.
@@ -219,6 +220,9 @@ func checkVersion(v fleet.Version, specs ...fleet.Spec) error {
 		if (spec.Limits != (fleet.Limits{}) || spec.ClientCA != "") && v < fleet.Version02 {
 			return fleet.Refuse(fleet.Invalid, "%q has limits or a clientCA, which release 0.1 can't obey. Run `requorum upgrade finish` first", spec.Name)
 		}
+		if spec.Pool != "" && v < fleet.Version02 {
+			return fleet.Refuse(fleet.Invalid, "%q has a pool, which release 0.1 can't obey. Run `requorum upgrade finish` first", spec.Name)
+		}
 	}
 	return nil
 }
@@ -226,12 +230,16 @@ func checkVersion(v fleet.Version, specs ...fleet.Spec) error {
 // layOut seats the new clusters, if any has a layout. It refuses a place that the fleet does not have,
 // for which the cluster would wait forever.
 func (s *Server) layOut(ctx context.Context, created []fleet.ClusterName, specs map[fleet.ClusterName]fleet.Spec) (map[fleet.ClusterName][]fleet.MachineID, error) {
-	wantedBy := map[string]fleet.ClusterName{}
-	var fresh []fleet.Spec
+	type want struct {
+		pool  fleet.Pool
+		place string
+	}
+	wantedBy, fresh := map[want]fleet.ClusterName{}, map[fleet.Pool][]fleet.Spec{}
 	for _, name := range created {
-		fresh = append(fresh, specs[name])
-		for _, place := range specs[name].Layout {
-			wantedBy[place] = name
+		spec := specs[name]
+		fresh[spec.Pool] = append(fresh[spec.Pool], spec)
+		for _, place := range spec.Layout {
+			wantedBy[want{spec.Pool, place}] = name
 		}
 	}
 	if len(wantedBy) == 0 {
@@ -241,16 +249,22 @@ func (s *Server) layOut(ctx context.Context, created []fleet.ClusterName, specs 
 	if err != nil {
 		return nil, fmt.Errorf("asking the scheduler for its machines: %w", err)
 	}
-	for place, name := range wantedBy {
-		if !slices.ContainsFunc(machines, func(m scheduling.Machine) bool { return m.Site().In(place) }) {
-			return nil, fleet.Refuse(fleet.Invalid, "the layout of %s names %q, and this fleet has no such zone, rack or machine", name, place)
+	for w, name := range wantedBy {
+		if !slices.ContainsFunc(machines, func(m scheduling.Machine) bool { return m.Site().In(w.place) }) {
+			return nil, fleet.Refuse(fleet.Invalid, "the layout of %s names %q, and this fleet has no such zone, rack or machine", name, w.place)
+		} else if !slices.ContainsFunc(machines, func(m scheduling.Machine) bool { return m.Pool == w.pool && m.Site().In(w.place) }) {
+			return nil, fleet.Refuse(fleet.Invalid, "the layout of %s names %q, and %s has no machine there", name, w.place, w.pool.Phrase())
 		}
 	}
 	var existing []fleet.Cluster
 	for _, r := range s.Store.All() {
 		existing = append(existing, r.Cluster)
 	}
-	return plan.Seat(fresh, existing, machines), nil
+	seats := map[fleet.ClusterName][]fleet.MachineID{}
+	for pool, specs := range fresh {
+		maps.Copy(seats, plan.Seat(specs, existing, machinesOf(pool, machines)))
+	}
+	return seats, nil
 }
 
 func (s *Server) export(ctx context.Context, _ rpc.None) (api.ApplyRequest, error) {

@@ -77,7 +77,7 @@ func checkBytesToApply(specs map[fleet.ClusterName]fleet.Spec, records []fleet.C
 		case spec.Seed != nil:
 			w.add(name, spec.Members, spec.Seed.Bytes, nil)
 		default:
-			w.add(name, spec.Members, 0, nil)
+			w.add(name, spec.Members, sizes[name], nil) // it has a size if it comes from another pool
 		}
 	}
 	return w.check(room.Choice)
@@ -129,7 +129,7 @@ func checkBytesToDrain(records []fleet.Cluster, view api.Overview, drained []fle
 }
 
 func checkBytesToRestore(c fleet.Cluster, from fleet.Backup, view api.Overview, drained []fleet.MachineID) error {
-	w := wish{machines: livePlacesLeft(view, drained)}
+	w := wish{machines: livePlacesLeft(poolView(c.Spec.Pool, view), drained)}
 	w.add(c.Spec.Name, c.Spec.Members, from.Bytes, nil)
 	return w.check(room.Recovery)
 }

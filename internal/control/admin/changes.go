@@ -25,6 +25,7 @@ func changes(was, is fleet.Spec) (all []api.FieldChange) {
 	field("members", was.Members, is.Members)
 	field("priority", was.Priority, is.Priority)
 	field(labelsField, cmp.Or(was.Labels.String(), "none"), cmp.Or(is.Labels.String(), "none"))
+	field("pool", cmp.Or(was.Pool, "the shared one"), cmp.Or(is.Pool, "the shared one"))
 	field("quota", quota(was.Tuning.QuotaBytes), quota(is.Tuning.QuotaBytes))
 	field("compaction", was.Tuning.Compaction, is.Tuning.Compaction)
 	field("retention", was.Retention, is.Retention)

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"path"
@@ -34,7 +33,7 @@ func (s *Server) drain(ctx context.Context, req api.DrainRequest) (reply api.Dra
 	// The check is part of the update, so that of two drains the second sees the first.
 	_, err = s.updateSettings(ctx, func(settings *fleet.Settings) (bool, error) {
 		was := settings.Drained
-		if err := cmp.Or(checkDrain(view.Machines, s.records(), was, req), checkBytesToDrain(s.records(), view, was, req)); err != nil {
+		if err := checkDrains(view, s.records(), was, req); err != nil {
 			return false, err
 		}
 		settings.Drained = slices.Compact(slices.Sorted(slices.Values(drainedAfter(view.Machines, was, req))))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"requorum/internal/core/fleet"
@@ -16,6 +17,9 @@ import (
 // checkRoom refuses more members than the fleet can hold. They would wait for ever, and take every place
 // that came free from a cluster that needs one to recover.
 func (s *Server) checkRoom(ctx context.Context, specs map[fleet.ClusterName]fleet.Spec, drained []fleet.MachineID) error {
+	if err := s.checkPools(ctx, specs, drained); err != nil {
+		return err
+	}
 	_, _, err := s.roomFor(ctx, specs, drained)
 	return err
 }
@@ -27,7 +31,24 @@ func (s *Server) claimRoom(ctx context.Context, specs map[fleet.ClusterName]flee
 
 // roomFor returns how many more volumes the specs need and, if any, how many they and earlier claims may have.
 func (s *Server) roomFor(ctx context.Context, specs map[fleet.ClusterName]fleet.Spec, drained []fleet.MachineID) (more, places int, _ error) {
-	records, sizes := s.records(), map[fleet.ClusterName]int{}
+	pools, spare := specsByPool(specs), 0
+	for _, pool := range slices.Sorted(maps.Keys(pools)) {
+		needs, has, err := s.roomInPool(ctx, pool, pools[pool], drained)
+		if err != nil {
+			return 0, 0, inPool(pool, err)
+		}
+		// A claim names no pool, so the earlier ones must fit in whichever has the least to spare.
+		if needs > 0 && (more == 0 || has-needs < spare) {
+			spare = has - needs
+		}
+		more += needs
+	}
+	return more, more + spare, nil
+}
+
+// roomInPool is roomFor for the specs of one pool. A cluster that comes from another counts as new.
+func (s *Server) roomInPool(ctx context.Context, pool fleet.Pool, specs map[fleet.ClusterName]fleet.Spec, drained []fleet.MachineID) (more, places int, _ error) {
+	records, sizes := clustersOf(pool, s.records()), map[fleet.ClusterName]int{}
 	for _, c := range records {
 		sizes[c.Spec.Name], places = c.Spec.Members, places-c.Spec.Members
 	}
@@ -46,7 +67,7 @@ func (s *Server) roomFor(ctx context.Context, specs map[fleet.ClusterName]fleet.
 		return 0, 0, fmt.Errorf("asking the scheduler for its machines: %w", err)
 	}
 	usable := 0
-	for _, m := range machines {
+	for _, m := range machinesOf(pool, machines) {
 		if !m.Site().Among(drained) {
 			places, usable = places+m.Capacity, usable+1
 		}
@@ -62,7 +83,7 @@ func (s *Server) roomFor(ctx context.Context, specs map[fleet.ClusterName]fleet.
 	if bringsData(specs, records) {
 		places = more // a claim has no bytes, so this one waits until the earlier ones are on record
 	}
-	return more, places, checkBytesToApply(specs, records, s.Inspector.Overview(), drained)
+	return more, places, checkBytesToApply(specs, records, poolView(pool, s.Inspector.Overview()), drained)
 }
 
 // placesLeft returns the machines that could take one more volume.
@@ -77,7 +98,7 @@ func checkRoomToReplace(c fleet.Cluster, view api.Overview, drained []fleet.Mach
 	if !whole || len(view.Machines) == 0 {
 		return nil
 	}
-	w := wish{machines: placesLeft(view, drained)}
+	w := wish{machines: placesLeft(poolView(c.Spec.Pool, view), drained)}
 	w.add(c.Spec.Name, 1, sizesOf(view)[c.Spec.Name], c.Members)
 	if slices.ContainsFunc(w.machines, func(m api.MachineView) bool {
 		return !slices.ContainsFunc(c.Members, func(member fleet.Member) bool { return member.Machine == m.ID })
@@ -89,7 +110,7 @@ func checkRoomToReplace(c fleet.Cluster, view api.Overview, drained []fleet.Mach
 
 // checkRoomToRestore refuses to close a cluster that could not open whole again: its present volumes are kept, and hold their places.
 func checkRoomToRestore(c fleet.Cluster, view api.Overview, drained []fleet.MachineID) error {
-	live := livePlacesLeft(view, drained)
+	live := livePlacesLeft(poolView(c.Spec.Pool, view), drained)
 	if len(live) >= c.Spec.Members {
 		return nil
 	}

@@ -126,7 +126,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 	slices.Sort(s.Unarchived)
 	var blocked []fleet.Cluster
 	held := holds{headroom: view.Headroom}
-	free, sizes := livePlacesLeft(view, settings.Drained), sizesOf(view)
+	free, sizes := freeByPool(view, settings.Drained), sizesOf(view)
 	for _, c := range records {
 		state := states[c.Spec.Name]
 		if state == message.Blocked {
@@ -146,7 +146,7 @@ func summarize(view api.Overview, records []fleet.Cluster, settings fleet.Settin
 				s.DrainingMirrors[m.Keeper]++
 			}
 		}
-		if unplaced(c, state, view.Machines, withBytesFor(c.Spec.Members, sizes[c.Spec.Name], free)) {
+		if unplaced(c, state, view.Machines, withBytesFor(c.Spec.Members, sizes[c.Spec.Name], free[c.Spec.Pool])) {
 			held.unplaced++
 		}
 		if c.Override != nil {

@@ -116,7 +116,7 @@ func specIn(a backup.Account) fleet.Spec {
 // specLike leaves out what says only how the old cluster began.
 func specLike(old fleet.Spec, name fleet.ClusterName) fleet.Spec {
 	old = fleetfile.Nearest(old)
-	return fleet.Spec{Name: name, Members: old.Members, Priority: old.Priority, Tuning: old.Tuning, Limits: old.Limits, ClientCA: old.ClientCA, Mirror: old.Mirror, Retention: old.Retention, Labels: old.Labels}
+	return fleet.Spec{Name: name, Members: old.Members, Priority: old.Priority, Tuning: old.Tuning, Limits: old.Limits, ClientCA: old.ClientCA, Mirror: old.Mirror, Retention: old.Retention, Labels: old.Labels, Pool: old.Pool}
 }
 
 func (d Deps) unrestorable() []fleet.ClusterName {

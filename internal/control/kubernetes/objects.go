@@ -55,6 +55,7 @@ type ClusterSpec struct {
 	LogLevel       string             `json:"logLevel,omitempty"`
 	Limits         LimitsSpec         `json:"limits,omitzero"`
 	ClientCA       string             `json:"clientCA,omitempty"`
+	Pool           fleet.Pool         `json:"pool,omitempty"`
 	Layout         []string           `json:"layout,omitempty"`
 	Mirror         string             `json:"mirror,omitempty"`
 	DeletionPolicy string             `json:"deletionPolicy,omitempty"`
@@ -89,7 +90,7 @@ type ClusterStatus struct {
 }
 
 func (c *EtcdCluster) fleetSpec(name fleet.ClusterName) (fleet.Spec, error) {
-	s := fleet.Spec{Name: name, Members: c.Spec.Members, Priority: c.Spec.Priority, Labels: c.Spec.Labels, Layout: c.Spec.Layout, Mirror: fleet.MirrorPolicy(c.Spec.Mirror)}
+	s := fleet.Spec{Name: name, Members: c.Spec.Members, Priority: c.Spec.Priority, Labels: c.Spec.Labels, Pool: c.Spec.Pool, Layout: c.Spec.Layout, Mirror: fleet.MirrorPolicy(c.Spec.Mirror)}
 	s.Tuning.TxnOps, s.Tuning.LogLevel = c.Spec.MaxTxnOps, c.Spec.LogLevel
 	s.Limits = fleet.Limits{WritesPerSecond: c.Spec.Limits.WritesPerSecond, Connections: c.Spec.Limits.Connections, Watches: c.Spec.Limits.Watches}
 	err := cmp.Or(

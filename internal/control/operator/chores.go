@@ -75,23 +75,29 @@ func (t *troubles) weigh(now time.Time, records []*ledger.Record, machines map[f
 
 // review goes through every cluster, and picks the few that get optional work next.
 func (c *crew) review() {
-	records, machines := slices.Collect(c.o.store.Each), c.o.hints.machines()
+	records, picture := slices.Collect(c.o.store.Each), c.o.hints.picture.Load()
 	c.reviewed = len(records)
-	calm, steady := c.troubles.weigh(time.Now(), records, machines, c.o.hints.survey)
+	calm, steady := c.troubles.weigh(time.Now(), records, picture.machines, c.o.hints.survey)
 	steady = steady && !c.o.store.CachedSettings().Maintenance.Active(time.Now())
 	c.calm.Store(calm)
 	c.steady.Store(steady)
 	free, comparisons := disturbances{left: max(disturbAtOnce, len(records)/disturbShare)}, compareAtOnce
 	for _, r := range records {
 		if !r.Settled() && c.mayWork(r.Cluster) {
-			free.count(r.Cluster, c.o.databaseBytes(&r.Cluster), machines)
+			free.count(r.Cluster, c.o.databaseBytes(&r.Cluster), picture.groundsOf(r.Spec.Pool).Machines)
 		}
 	}
 	upgrades := c.reviewRestarts(records)
-	chores, rebalance, topology := map[fleet.ClusterName]plan.Chores{}, c.o.store.CachedSettings().Policy().Rebalance, plan.NewTopology(machines)
+	chores, rebalance, topologies := map[fleet.ClusterName]plan.Chores{}, c.o.store.CachedSettings().Policy().Rebalance, map[fleet.Pool]plan.Topology{}
 	for _, r := range records {
 		if !calm || r.Phase != fleet.Open || r.Dispute != "" || !c.mayWork(r.Cluster) {
 			continue
+		}
+		machines := picture.groundsOf(r.Spec.Pool).Machines
+		topology, known := topologies[r.Spec.Pool]
+		if !known {
+			topology = plan.NewTopology(machines)
+			topologies[r.Spec.Pool] = topology
 		}
 		var todo plan.Chores
 		if todo.Compare = comparisons > 0 && c.comparisonDue(r.Cluster); todo.Compare {

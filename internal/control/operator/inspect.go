@@ -45,7 +45,7 @@ func (o *Operator) overview(summarize func(fleet.Cluster) message.Summary) api.O
 	}
 	for id, m := range o.hints.machines() {
 		view.Machines = append(view.Machines, api.MachineView{
-			ID: id, Zone: m.Zone, Rack: m.Rack, Volumes: m.Volumes, Capacity: m.Capacity, Room: m.Room, Age: o.hints.sighting(id, "").Age, Silent: m.Silent,
+			ID: id, Zone: m.Zone, Rack: m.Rack, Pool: m.Pool, Volumes: m.Volumes, Capacity: m.Capacity, Room: m.Room, Age: o.hints.sighting(id, "").Age, Silent: m.Silent,
 			Why: o.hints.whySilent(m), Strain: o.hints.strains.of(id), Slow: o.hints.strains.whySlow(id),
 		})
 	}

@@ -64,9 +64,9 @@ func nonce() string { return strings.ToLower(rand.Text()[:16]) }
 // surroundings is the part of an observation that takes no look.
 func (o *Operator) surroundings(seen *plan.Observation) {
 	settings := o.store.CachedSettings()
-	picture := o.hints.pictureWith(settings.Drained)
-	seen.Operator, seen.Machines, seen.Zones, seen.Nonce = o.id, picture.machines, picture.zones, nonce()
-	seen.Remainder, seen.Booked, seen.Line = picture.remainder, o.inventory.rooms.bookings(), o.currentLine().Line
+	grounds := o.hints.pictureWith(settings.Drained).groundsOf(seen.Cluster.Spec.Pool)
+	seen.Operator, seen.Machines, seen.Zones, seen.Nonce = o.id, grounds.Machines, grounds.Zones, nonce()
+	seen.Remainder, seen.Booked, seen.Line = grounds.Remainder, o.inventory.rooms.bookings(), o.currentLine().Line
 	seen.Policy = plan.Policy{Lease: max(o.Lease, settings.LongestLease), Clocks: o.Clocks, Mirror: settings.Mirror, Cold: o.Cold, Clusters: o.store.Count()}
 	seen.Policy.Retention, seen.Policy.Rebalance = o.Backups.request(seen.Cluster).Retain, settings.Policy().Rebalance
 	seen.Policy.Version, seen.Policy.Wills = o.store.FleetVersion(), !o.NoWills

@@ -23,6 +23,8 @@ type picture struct {
 	// verdicts has mirrorsDue's, and is handed on to the next picture if no machine's state has changed.
 	verdicts *sync.Map
 	drained  []fleet.MachineID
+	// grounds has the plan.Grounds of each pool that has been asked about. It is nil if every machine is in the shared pool.
+	grounds *sync.Map
 	// maintenance may have run out.
 	maintenance *fleet.Maintenance
 }
@@ -50,11 +52,14 @@ func (h *hints) publish() {
 		was := last.machines[m.ID]
 		m.Health = cmp.Or(m.Health, h.judge.Verdict().Of(m.Site()))
 		judged = judged || was.Health != m.Health || was.Pace != m.Pace
-		same = same && was.ID != "" && was.Silent == m.Silent && was.Suspect == m.Suspect && was.CutOff == m.CutOff && was.Drained == m.Drained && was.Leaving == m.Leaving
+		same = same && was.ID != "" && was.Silent == m.Silent && was.Suspect == m.Suspect && was.CutOff == m.CutOff && was.Drained == m.Drained && was.Leaving == m.Leaving && was.Pool == m.Pool
 		p.machines[m.ID] = m
 		p.zones.Add(m)
 		if m.Silent {
 			p.silent++
+		}
+		if m.Pool != "" && p.grounds == nil {
+			p.grounds = new(sync.Map)
 		}
 		if m.CutOff {
 			p.cutOff++
@@ -80,6 +85,9 @@ func (h *hints) pictureWith(drained []fleet.MachineID) *picture {
 	}
 	p := *last
 	p.machines, p.zones, p.verdicts, p.drained = make(map[fleet.MachineID]plan.Machine, len(last.machines)), plan.Zones{}, new(sync.Map), drained
+	if p.grounds != nil {
+		p.grounds = new(sync.Map)
+	}
 	for _, id := range last.listed {
 		m := last.machines[id]
 		m.Drained = m.Site().Among(drained)
@@ -89,6 +97,21 @@ func (h *hints) pictureWith(drained []fleet.MachineID) *picture {
 	p.remainder = plan.RemainderOf(p.machines)
 	h.picture.CompareAndSwap(last, &p)
 	return &p
+}
+
+// groundsOf returns the machines as the clusters of a pool see them.
+func (p *picture) groundsOf(pool fleet.Pool) plan.Grounds {
+	switch {
+	case p.grounds == nil && pool == "":
+		return plan.Grounds{Machines: p.machines, Zones: p.zones, Remainder: p.remainder}
+	case p.grounds == nil:
+		return plan.GroundsOf(pool, p.machines)
+	}
+	kept, found := p.grounds.Load(pool)
+	if !found {
+		kept, _ = p.grounds.LoadOrStore(pool, plan.GroundsOf(pool, p.machines))
+	}
+	return kept.(plan.Grounds)
 }
 
 func (h *hints) machines() map[fleet.MachineID]plan.Machine { return h.picture.Load().machines }

@@ -11,6 +11,8 @@ type Spec struct {
 	Members  int         `json:"members"`
 	Priority int         `json:"priority,omitempty"`
 	Labels   Labels      `json:"labels,omitempty"`
+	// Pool has the only machines that it may use.
+	Pool Pool `json:"pool,omitzero"`
 	// Layout has a zone, rack or machine for each first member.
 	Layout   []string `json:"layout,omitempty"`
 	Tuning   Tuning   `json:"tuning,omitzero"`

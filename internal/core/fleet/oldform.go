@@ -38,6 +38,7 @@ func (c Cluster) oldForm() Cluster {
 		c.Outages[i].StartUnknown = false
 	}
 	c.Spec.Limits, c.Spec.ClientCA = Limits{}, "" // neither is accepted until the version is raised
+	c.Spec.Pool = ""                              // nor is a pool
 	c.Will = nil                                  // none is made until the version is raised
 	c.Contested = nil                             // nor contested
 	c.Partial = nil                               // no such deletion is accepted until the version is raised

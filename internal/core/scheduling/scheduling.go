@@ -77,6 +77,7 @@ type Machine struct {
 	ID   fleet.MachineID `json:"id"`
 	Zone fleet.Zone      `json:"zone"`
 	Rack fleet.Rack      `json:"rack"`
+	Pool fleet.Pool      `json:"pool,omitzero"`
 	// Agent is its agent's host:port.
 	Agent string `json:"agent"`
 	// Capacity is the most volumes that it can attach.

@@ -50,6 +50,9 @@ func (d *Driver) enrol(ctx context.Context, e Enrolment) (out Enrolled, err erro
 	if err := d.mayEnrol(next, was, e.ConfirmedStopped); err != nil {
 		return out, err
 	}
+	if err := d.mayEnterPool(ctx, next.Machine, was.value.Pool); err != nil {
+		return out, err
+	}
 	if out.Signed, err = d.Authority.Sign(e.PublicKey, pki.Identity{Role: pki.Agent, Name: string(next.ID)}, next.Host); err != nil {
 		return out, err
 	}
@@ -70,6 +73,28 @@ func (d *Driver) forgotten(ctx context.Context, id fleet.MachineID) (bool, error
 	volumes, _ := d.Volumes(ctx) // it can't fail
 	mirrored, err := d.mirrored(ctx)
 	return len(mirrored[id]) > 0 || slices.ContainsFunc(volumes, func(v scheduling.Volume) bool { return v.Machine == id }), err
+}
+
+// mayEnterPool lets only an empty machine change its pool. A drain has then shown that its clusters can do without it.
+func (d *Driver) mayEnterPool(ctx context.Context, m Machine, was fleet.Pool) error {
+	if m.Pool == was {
+		return nil
+	}
+	table, err := d.ledger()
+	if err != nil {
+		return err
+	}
+	mirrored, err := table.Mirrored(ctx)
+	volumes, _ := d.Volumes(ctx) // it can't fail
+	switch holds := len(mirrored[m.ID]) > 0 || slices.ContainsFunc(volumes, func(v scheduling.Volume) bool { return v.Machine == m.ID }); {
+	case err != nil:
+		return err
+	case table.FleetVersion() < fleet.Version02:
+		return fleet.Refuse(fleet.Mismatch, "release 0.1 knows no pools: run `requorum upgrade finish` first")
+	case holds && d.machine(m.ID).version != 0:
+		return fleet.Refuse(fleet.Mismatch, "%s is in %s, and has volumes or mirrors: run `requorum drain %[1]s`, and wait until it has none", m.ID, was.Phrase())
+	}
+	return nil
 }
 
 func anotherDisk(id fleet.MachineID) error {

@@ -62,6 +62,8 @@ type Machine struct {
 	ID   fleet.MachineID `json:"id"`
 	Zone fleet.Zone      `json:"zone"`
 	Rack fleet.Rack      `json:"rack"`
+	// Pool is set only once the fleet's version is 0.2.
+	Pool fleet.Pool `json:"pool,omitzero"`
 	// Host is the name or IP address that others reach it by.
 	Host     string `json:"host"`
 	Port     int    `json:"port"`
@@ -93,7 +95,7 @@ func CheckHost(host string) error {
 
 // Check refuses a machine that could not work.
 func (m Machine) Check() error {
-	for _, err := range []error{CheckName("the name", string(m.ID)), CheckName("the zone", string(m.Zone)), CheckName("the rack", string(m.Rack)), CheckHost(m.Host)} {
+	for _, err := range []error{CheckName("the name", string(m.ID)), CheckName("the zone", string(m.Zone)), CheckName("the rack", string(m.Rack)), CheckHost(m.Host), m.Pool.Check()} {
 		if err != nil {
 			return err
 		}
@@ -118,7 +120,7 @@ func (m Machine) certifiedHost() string {
 }
 
 func (m Machine) listing(ready bool) scheduling.Machine {
-	return scheduling.Machine{ID: m.ID, Zone: m.Zone, Rack: m.Rack, Agent: m.Agent(), Capacity: m.Capacity, Ready: ready}
+	return scheduling.Machine{ID: m.ID, Zone: m.Zone, Rack: m.Rack, Pool: m.Pool, Agent: m.Agent(), Capacity: m.Capacity, Ready: ready}
 }
 
 func (m Machine) lastPort() int {

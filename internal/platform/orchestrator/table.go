@@ -16,6 +16,8 @@ type Table interface {
 	// PutRow writes a row if it is still at row.Version, which is zero for a new one, and returns its
 	// new version. It refuses with fleet.Mismatch otherwise.
 	PutRow(ctx context.Context, row Row) (int64, error)
+	// FleetVersion says which fields a row may have.
+	FleetVersion() fleet.Version
 	// ListChange lists what the caller has done among the events of a cluster, or with no name those of the fleet.
 	ListChange(ctx context.Context, cluster fleet.ClusterName, what string)
 	// Clusters reads linearizably which names have a record.

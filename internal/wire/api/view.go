@@ -46,6 +46,7 @@ type MachineView struct {
 	ID       fleet.MachineID `json:"id"`
 	Zone     fleet.Zone      `json:"zone"`
 	Rack     fleet.Rack      `json:"rack"`
+	Pool     fleet.Pool      `json:"pool,omitzero"`
 	Volumes  int             `json:"volumes"`
 	Capacity int             `json:"capacity"`
 	// Room is its disk and memory, as last reported.

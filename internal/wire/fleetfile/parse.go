@@ -234,6 +234,11 @@ func readEntryWith(v Value, name fleet.ClusterName, fields Fields) entry {
 			e.layout = v
 			v.List(func(v Value) { e.spec.Layout = append(e.spec.Layout, v.Word()) })
 		},
+		"pool": func(v Value) {
+			if e.spec.Pool = fleet.Pool(v.Word()); e.spec.Pool.Check() != nil {
+				v.Fail("must have up to %d letters, digits and inner hyphens", fleet.MaxPoolLength)
+			}
+		},
 		"mirror":        func(v Value) { e.spec.Mirror = v.mirror() },
 		"quota":         func(v Value) { e.spec.Tuning.QuotaBytes = v.Size(leastQuota, mostQuota) },
 		"maxRequest":    func(v Value) { e.spec.Tuning.RequestBytes = v.Size(leastRequest, fleet.MaxRequestBytes) },

@@ -17,7 +17,7 @@ func Written(s fleet.Spec) client.Spec {
 	s = Nearest(s)
 	t, l := s.Tuning, s.Limits
 	return client.Spec{
-		Members: s.Members, Priority: s.Priority, Labels: s.Labels, Layout: s.Layout, Mirror: string(s.Mirror),
+		Members: s.Members, Priority: s.Priority, Labels: s.Labels, Pool: string(s.Pool), Layout: s.Layout, Mirror: string(s.Mirror),
 		Quota: writtenSize(t.QuotaBytes), MaxRequest: writtenSize(t.RequestBytes), MaxTxnOps: t.TxnOps, LogLevel: t.LogLevel,
 		Compaction: WrittenTime(t.Compaction), Retention: WrittenTime(s.Retention), WatchProgress: WrittenTime(t.WatchProgress),
 		ClientCA: string(s.ClientCA),

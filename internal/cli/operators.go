@@ -33,16 +33,19 @@ const stillRunsWait = 3 * time.Second
 func keptPart(dir string) hosts.Site { return hosts.Site(filepath.Join(dir, "access")) }
 
 func operatorsCommand(g *globals) *cobra.Command {
-	var host, out, authority string
+	var host, zone, out, authority string
 	replace := &cobra.Command{
 		Use: "replace NAME", Short: "Make a directory for an operator whose disk or host is lost",
 		Long: "Make a new directory for an operator on plain hosts, which you move to its host as after `requorum init`.\n" +
-			"The others give it the ledger. With --host, every part learns its new address, and none needs a restart.",
-		Example: "  requorum operators replace op2\n  requorum operators replace op2 --host 10.0.3.9",
+			"The others give it the ledger. With --host and --zone, every part learns its new place, and none needs a restart.",
+		Example: "  requorum operators replace op2\n  requorum operators replace op2 --host 10.0.3.9\n  requorum operators replace op2 --host 10.0.4.9 --zone d",
 		Args:    cobra.ExactArgs(1),
 		RunE: g.asAdmin(func(cmd *cobra.Command, client *access.Client, args []string) error {
 			ctx, id, keys := cmd.Context(), fleet.OperatorID(args[0]), pki.Dir(cmp.Or(authority, filepath.Join(g.dir, "authority")))
 			if err := hosts.CheckHost(host); err != nil && cmd.Flags().Changed("host") {
+				return err
+			}
+			if err := hosts.CheckName("the zone", zone); err != nil && cmd.Flags().Changed("zone") {
 				return err
 			}
 			part, answered, err := operatorPart(ctx, client, g.dir)
@@ -59,7 +62,7 @@ func operatorsCommand(g *globals) *cobra.Command {
 			if entries, _ := os.ReadDir(string(site)); slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" }) {
 				return fleet.Refuse(fleet.Invalid, "%s is not empty: name another directory with --out", site)
 			}
-			if err := founding.Replacement(site, id, keys, part, client.Moves(), host); err != nil {
+			if err := founding.Replacement(site, id, keys, part, client.Moves(), host, zone); err != nil {
 				return err
 			}
 			// The operators hear of a move only from the replacement, so a directory that is never started changes nothing.
@@ -71,15 +74,19 @@ func operatorsCommand(g *globals) *cobra.Command {
 					return err
 				}
 			}
-			address := moves.Follow(part.Operator.Peers[id])
-			return g.print(cmd, map[string]any{"name": id, "dir": site, "address": address}, func(w io.Writer) {
-				fmt.Fprintf(w, "Made %s for %s, in zone %s. Move it to /var/lib/requorum/operator on that host.\n", site, address, part.Operator.Zones[id])
+			address, zones := moves.Follow(part.Operator.Peers[id]), moves.Zones(part.Operator.Peers, part.Operator.Zones)
+			return g.print(cmd, map[string]any{"name": id, "dir": site, "address": address, "zone": zones[id]}, func(w io.Writer) {
+				fmt.Fprintf(w, "Made %s for %s, in zone %s. Move it to /var/lib/requorum/operator on that host.\n", site, address, zones[id])
+				if c := zones.Concentration(); c != nil && zone != "" && c.Of > 1 {
+					fmt.Fprintf(w, "Zone %s will have %d of the %d operators, so the ledger loses its quorum with it.\n", c.Zone, c.Operators, c.Of)
+				}
 				fmt.Fprintf(w, "Start it there with: systemctl enable --now requorum@operator\nThen: %s\n", g.command("ledger status"))
 			})
 		}),
 	}
 	f := replace.Flags()
-	f.StringVar(&host, "host", "", "the IP address or name of its new host, in the same zone (default: the one that it had)")
+	f.StringVar(&host, "host", "", "the IP address or name of its new host (default: the one that it had)")
+	f.StringVar(&zone, "zone", "", "the `ZONE` of that host (default: the one that it had)")
 	f.StringVar(&out, "out", "", "the `DIR` to make (default: operators/NAME in --dir)")
 	f.StringVar(&authority, "authority", "", "the `DIR` of the fleet's certificate authority (default: authority in --dir)")
 	cmd := &cobra.Command{

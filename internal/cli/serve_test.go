@@ -52,7 +52,7 @@ func TestTheAPIFollowsAnOperatorFromHostToHost(t *testing.T) {
 		commands, err := access.Open(portal)
 		require.NoError(t, err)
 		site, host := hosts.Site(t.TempDir()), net.IPv4(127, 90+move, byte(os.Getpid()>>8), byte(os.Getpid())).String()
-		require.NoError(t, founding.Replacement(site, "op0", keys, part, commands.Moves(), host))
+		require.NoError(t, founding.Replacement(site, "op0", keys, part, commands.Moves(), host, ""))
 		address, err := certify(site, part)
 		require.NoError(t, err)
 		creds, err := pki.Load(site.Credentials())

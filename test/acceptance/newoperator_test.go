@@ -10,8 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/control/ledger"
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/platform/hosts"
+	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
 
@@ -50,7 +52,11 @@ func TestEveryOperatorReturnsOnANewHost(t *testing.T) {
 	for i, stop := range stops {
 		name := fmt.Sprint("op", i)
 		stop()
-		u.run("operators", "replace", name, "--host", newHost, "--out", filepath.Join(sites, name))
+		replace := []string{"operators", "replace", name, "--host", newHost, "--out", filepath.Join(sites, name)}
+		if i > 0 {
+			replace = append(replace, "--zone", "d")
+		}
+		u.run(replace...)
 		u.serve(filepath.Join(sites, name))
 		u.eventually(allVote)
 		if i == 0 {
@@ -66,6 +72,10 @@ func TestEveryOperatorReturnsOnANewHost(t *testing.T) {
 	}
 	u.run("apply", "-f", u.file("clusters: [{name: shop}]"))
 	u.await(message.Healthy, 1)
+	u.eventually(func(t *assert.CollectT) {
+		require.Equal(t, []fleet.OperatorID{"op1", "op2"}, report[api.Forecast](t, u, "whatif", "--lose", "d").OperatorsLost)
+		require.Empty(t, report[api.Forecast](t, u, "whatif", "--lose", "b").OperatorsLost)
+	})
 	u.eventually(func(t *assert.CollectT) {
 		out, err := output(u.etcdctl()("put", "greeting", "hello"))
 		require.NoError(t, err, out)

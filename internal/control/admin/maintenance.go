@@ -166,7 +166,7 @@ func (d Deps) withMaintenance(view api.Overview) api.Overview {
 // maintainedOperators counts those that are off with their zone.
 func (d Deps) maintainedOperators(view api.Overview) (n int) {
 	m := d.Store.CachedSettings().Maintenance
-	for id, zone := range d.Setup.Operators {
+	for id, zone := range d.setup().Operators {
 		n += oneIf(m.Active(time.Now()) && zone == m.Place && !slices.Contains(view.Operators, id))
 	}
 	return n

@@ -50,6 +50,8 @@ type Deps struct {
 	Backups         *backup.Store
 	// OperatorAddresses has every operator's.
 	OperatorAddresses map[fleet.OperatorID]string
+	// OperatorZones, if set, says where they are now. Setup has their first zones.
+	OperatorZones func() fleet.OperatorZones
 	// BackUp has a member of the cluster backed up now.
 	BackUp func(context.Context, api.BackUpRequest) (fleet.Backup, error)
 	// ArchiveAll, if set, is given a blocked cluster, and fails unless the store then has every write that any of its copies may have.
@@ -106,7 +108,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 		here, err := os.Getwd()
 		return backup.Absolute(deps.Setup.BackupURL, here), err
 	})
-	api.GetSetup.Handle(mux, func(context.Context, rpc.None) (api.Setup, error) { return deps.Setup, nil })
+	api.GetSetup.Handle(mux, func(context.Context, rpc.None) (api.Setup, error) { return deps.setup(), nil })
 	api.AdmitTenant.Handle(mux, s.admitTenant)
 	api.NoteExport.Handle(mux, s.noteExport)
 	api.GiveOverride.Handle(mux, s.override)
@@ -172,6 +174,14 @@ func (d Deps) hasRead() error {
 		}
 		return errors.New("this operator has not yet reached a quorum of the ledger")
 	}
+}
+
+// setup has the operators in their present zones.
+func (d Deps) setup() api.Setup {
+	if d.OperatorZones != nil {
+		d.Setup.Operators = d.OperatorZones()
+	}
+	return d.Setup
 }
 
 func (d Deps) overview() (api.Overview, error) {

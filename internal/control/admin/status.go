@@ -35,7 +35,7 @@ func (s *Server) status(ctx context.Context, req api.StatusRequest) (api.Status,
 			status.Incident.Limit = limitWithNoQueue(status, view, records)
 		}
 	}
-	status.Concentration, status.Release = s.Setup.Operators.Concentration(), api.Release()
+	status.Concentration, status.Release = s.setup().Operators.Concentration(), api.Release()
 	status.Upgrade = new(s.Upgrade.Last())
 	if r := s.Store.CachedRollout(); r.Active() {
 		status.Rollout = new(summarizeRollout(r.Rollout))

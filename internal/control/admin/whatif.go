@@ -30,7 +30,7 @@ func (s *Server) whatIf(ctx context.Context, req api.WhatIfRequest) (api.Forecas
 			records[i].Pause = s.Store.CachedSettings().Pause
 		}
 	}
-	f, err := foresee(req, records, view, s.Setup.Operators, s.Store.Layout(), volumes, drained, s.Inspector.Floors)
+	f, err := foresee(req, records, view, s.setup().Operators, s.Store.Layout(), volumes, drained, s.Inspector.Floors)
 	f.BytesNeeded, f.Bytes = foreseeBytes(req, records, view, volumes, drained)
 	f.Load = foreseeLoad(req, view.Machines, drained)
 	return f, err

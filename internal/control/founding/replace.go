@@ -1,6 +1,7 @@
 package founding
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"os"
@@ -21,9 +22,9 @@ const operatorPorts = 2
 // hostFile has the host that a replacement was made for. A site with none is its operator's first.
 func hostFile(site hosts.Site) string { return filepath.Join(string(site), "host") }
 
-// Replacement makes a site for an operator whose disk or host is lost. With no host it stays where moves has it.
+// Replacement makes a site for an operator whose disk or host is lost. With no host or zone it stays where moves has it.
 // It has no replica of the ledger, so it votes only once the others have given it a copy.
-func Replacement(site hosts.Site, id fleet.OperatorID, authority pki.Dir, part hosts.Part, moves rpc.Moves, host string) error {
+func Replacement(site hosts.Site, id fleet.OperatorID, authority pki.Dir, part hosts.Part, moves rpc.Moves, host, zone string) error {
 	if _, err := site.Credentials().PublicKey(); err != nil {
 		return err
 	}
@@ -31,12 +32,13 @@ func Replacement(site hosts.Site, id fleet.OperatorID, authority pki.Dir, part h
 		return err
 	}
 	address := part.Operator.Peers[id]
-	if host != "" && host != hostOf(site, address) {
+	if host != "" && host != hostOf(site, address) || zone != "" && zone != moves.Zones(part.Operator.Peers, part.Operator.Zones)[id] {
+		host, zone = cmp.Or(host, hostOf(site, address)), cmp.Or(zone, moves[address].Zone)
 		first, text, _ := net.SplitHostPort(address) // Operator refuses one that can't be split
 		port, _ := strconv.Atoi(text)
 		move, at := rpc.Moves{}, max(moves[address].At+1, time.Now().UnixMicro())
 		for i := range operatorPorts {
-			move[net.JoinHostPort(first, strconv.Itoa(port+i))] = rpc.Move{Host: host, At: at}
+			move[net.JoinHostPort(first, strconv.Itoa(port+i))] = rpc.Move{Host: host, Zone: zone, At: at}
 		}
 		if err := move.Teach(site.Credentials()); err != nil {
 			return err

@@ -135,7 +135,7 @@ func (c *confirmation) choose(ctx context.Context, forStore time.Duration) (int,
 	if err != nil {
 		return 0, err
 	}
-	site := place.Site{Machines: machines, Operators: s.zones, Store: s.surveyor.Backups != nil, Drained: s.CachedSettings().Drained}
+	site := place.Site{Machines: machines, Operators: s.zones(), Store: s.surveyor.Backups != nil, Drained: s.CachedSettings().Drained}
 	ideal := site.Ideal(v.places.Now)
 	all := places{place.Record{Now: ideal, Was: v.places.Now}, agentsOf(machines, v.places.Agents)}
 	kept := map[place.Holder]bool{}

@@ -44,7 +44,7 @@ type Config struct {
 	Authority *pki.Authority
 	// Peers has every operator's rpc host:port, this one's too. The ledger uses the next port.
 	Peers map[fleet.OperatorID]string
-	// Zones has their zones. One outside a site's only two is a place of its own.
+	// Zones has their first zones. One outside a site's only two is a place of its own.
 	Zones fleet.OperatorZones
 	// Bind, if set, is the host to listen on in place of the one in Peers.
 	Bind string
@@ -108,7 +108,8 @@ type Store struct {
 	// onRecord is the last run of etcd whose start is in the ledger. Only that one may write.
 	onRecord atomic.Pointer[etcdserver.EtcdServer]
 
-	zones         fleet.OperatorZones
+	// zones says where the operators are now.
+	zones         func() fleet.OperatorZones
 	suspects      suspects
 	verdicts      verdicts
 	verdictWriter verdictWriter
@@ -126,7 +127,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	s := &Store{replica: r, cache: r.cache, corroborating: make(chan struct{}, 1)}
 	s.suspects = suspects{waiting: map[clue]bool{}, resting: map[clue]time.Time{}}
 	s.surveyor = restate.Surveyor{Fleet: cfg.Credentials.Fleet, Scheduler: cfg.Scheduler, Agents: rpc.NewClient(cfg.Credentials, pki.Agent), Backups: cfg.Backups}
-	s.lease, s.zones = cfg.Lease, cfg.Zones
+	s.lease, s.zones = cfg.Lease, func() fleet.OperatorZones { return rpc.MovesOf(cfg.Credentials.Dir).Zones(cfg.Peers, cfg.Zones) }
 	s.held, s.holderTimeout, s.storeTimeout = newHeld(), cmp.Or(cfg.holderTimeout, holderTimeout), cmp.Or(cfg.storeTimeout, cfg.holderTimeout, storeTimeout)
 	r.confirm, r.cache.held = s.keepConfirmed, s.held
 	s.dropAfter, s.history, s.joinWithin = cmp.Or(cfg.dropAfter, dropAfter), cmp.Or(cfg.history, history), cmp.Or(cfg.joinWithin, joinWithin)

@@ -166,7 +166,7 @@ func (h *hints) siteOf(id fleet.MachineID) fleet.Site { return h.machine(id).Sit
 func (l *listener) operatorDown(id fleet.OperatorID) bool {
 	judge := l.o.hints.judge
 	return l.operatorLost(id) || len(judge.Down()) > 0 && id != l.o.id && judge.Down().Took(detect.Absence{
-		Zone: fleet.Zone(l.o.Zones[id]), Unheard: l.o.peers.unheard(id), SinceVerdict: time.Since(*l.fell.Load()), Agrees: slices.Contains(judge.Agreeing(), id),
+		Zone: fleet.Zone(l.o.zones()[id]), Unheard: l.o.peers.unheard(id), SinceVerdict: time.Since(*l.fell.Load()), Agrees: slices.Contains(judge.Agreeing(), id),
 	})
 }
 

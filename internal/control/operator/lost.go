@@ -122,7 +122,7 @@ func (l *listener) tellOfLoss(ctx context.Context, machines detect.Lost, racks d
 
 // operatorLost reports whether another operator fell with the lost machines of its zone.
 func (l *listener) operatorLost(id fleet.OperatorID) bool {
-	judge, zone := l.o.hints.judge, fleet.Zone(l.o.Zones[id])
+	judge, zone := l.o.hints.judge, fleet.Zone(l.o.zones()[id])
 	lost := judge.Lost()
 	if id == l.o.id || !lost.Touches(zone) {
 		return false

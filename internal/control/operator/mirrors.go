@@ -73,7 +73,7 @@ func (o *Operator) surroundings(seen *plan.Observation) {
 	seen.Wardens = o.wardens.of(seen.Cluster.UID)
 	// The ledger outlives that zone if an operator elsewhere can seal the store, and take it over.
 	_, unsealable := o.backups.Conditional()
-	if most := o.Zones.Concentration(); most != nil && (most.Operators == most.Of || unsealable != nil) {
+	if most := o.zones().Concentration(); most != nil && (most.Operators == most.Of || unsealable != nil) {
 		seen.Policy.LedgerZone = fleet.Zone(most.Zone)
 	}
 }

@@ -52,7 +52,8 @@ type Config struct {
 	Credentials *pki.Credentials
 	Authority   *pki.Authority
 	// Peers has every replica's host:port, this one's too.
-	Peers     map[fleet.OperatorID]string
+	Peers map[fleet.OperatorID]string
+	// Zones has their first zones.
 	Zones     fleet.OperatorZones
 	Scheduler orchestrator.Scheduler
 	// Bind, if set, is the host to listen on in place of the one in Peers.
@@ -115,6 +116,7 @@ type Operator struct {
 	releases  upgrade.Watch
 	visits    visits
 	adopter   atomic.Pointer[adopter.Adopter]
+	moved     atomic.Pointer[fleet.OperatorZones]
 	line      atomic.Pointer[repairLine]
 
 	backupTurns backupTurns
@@ -137,6 +139,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer o.backups.Close()
 	o.backups.WriteAs(cfg.Credentials.Fleet, cfg.Installation)
+	o.readZones()
 	o.backupTurns.Backups, o.backupTurns.running = cfg.Backups, map[fleet.ClusterUID]bool{}
 	calls, metrics, err := o.listen()
 	if err != nil {
@@ -195,7 +198,7 @@ func Run(ctx context.Context, cfg Config) error {
 		resident.Mount(mux)
 		group.Go(func() error { resident.Run(ctx, o.store); return nil })
 	}
-	deps.Report = o.report
+	deps.Report, deps.OperatorZones = o.report, o.zones
 	deps.Meter = &meter.Meter{Store: o.store, Agents: cfg.Agents, World: metered{o}}
 	deps.Steerer = &upgrade.Steerer{
 		Store: o.store, Watch: &o.releases, Sight: o.hints.sightAt, Crashed: o.crew.failedUpgrades, Work: deps.Meter.Work,
@@ -218,7 +221,7 @@ func Run(ctx context.Context, cfg Config) error {
 		func(ctx context.Context) { o.uploadKept(ctx, people) },
 		func(ctx context.Context) { o.finishRestores(ctx, people) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
-		adoptions.Run, deps.Meter.Run, deps.Steerer.Run,
+		adoptions.Run, deps.Meter.Run, deps.Steerer.Run, o.followZones,
 		o.hints.run, o.listener.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.mendArchives, o.compareWithStore, o.gatherLateBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })

@@ -25,7 +25,7 @@ func (h *hints) timeEchoes(ctx context.Context) {
 
 // inSickZone reports whether an operator is, by the verdicts of most. If each went by its own, some clusters could have no operator, or two.
 func (h *hints) inSickZone(id fleet.OperatorID) bool {
-	return h.judge.MostFindSick(fleet.Zone(h.o.Zones[id]))
+	return h.judge.MostFindSick(fleet.Zone(h.o.zones()[id]))
 }
 
 // weigh has the judge go through the racks and zones.
@@ -36,7 +36,7 @@ func (h *hints) weigh(now time.Time, machines []plan.Machine) {
 			sites = append(sites, m.Site())
 		}
 	}
-	changed := h.judge.Weigh(now, h.o.id, fleet.Zone(h.o.Zones[h.o.id]), sites)
+	changed := h.judge.Weigh(now, h.o.id, fleet.Zone(h.o.zones()[h.o.id]), sites)
 	if v := h.judge.Verdict(); changed && v.Health == detect.Well && len(v.Machines) == 0 {
 		slog.Info("every place is well again")
 	} else if changed {

@@ -15,7 +15,7 @@ var ExchangeMoves = rpc.New[rpc.Moves, rpc.Moves]("hosts/moves", pki.Operator, p
 
 // LearnMoves brings a part's moves up to an operator's.
 func LearnMoves(ctx context.Context, client *http.Client, operator string, part pki.Dir) error {
-	moves, err := ExchangeMoves.Call(ctx, client, operator, rpc.MovesOf(part))
+	moves, err := ExchangeMoves.Call(ctx, client, operator, rpc.MovesOf(part).WithoutZones())
 	if err != nil {
 		return err
 	}

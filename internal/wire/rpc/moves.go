@@ -1,13 +1,16 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
 	"sync"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
 	"requorum/internal/wire/kernel"
 	"requorum/internal/wire/pki"
@@ -20,6 +23,8 @@ type Moves map[string]Move
 // Move is where an address now leads.
 type Move struct {
 	Host string `json:"host"`
+	// Zone is set once the operator is no longer in its first.
+	Zone string `json:"zone,omitzero"`
 	// At orders the moves of one address, in Unix microseconds.
 	At int64 `json:"at"`
 }
@@ -43,11 +48,29 @@ func readMoves(part pki.Dir, file string) Moves {
 // Add takes in the moves that are later than its own, and reports whether there were any.
 func (m Moves) Add(more Moves) (news bool) {
 	for address, move := range more {
-		if move.At > m[address].At {
+		if own := m[address]; move.At > own.At || move.At == own.At && own.Zone == "" && move.Zone != "" {
 			m[address], news = move, true
 		}
 	}
 	return news
+}
+
+// WithoutZones is the form for a request, since release 0.1 refuses one that has a zone. Zones travel in the replies.
+func (m Moves) WithoutZones() Moves {
+	plain := make(Moves, len(m))
+	for address, move := range m {
+		plain[address] = Move{Host: move.Host, At: move.At}
+	}
+	return plain
+}
+
+// Zones returns where the operators are now, given their first addresses and zones.
+func (m Moves) Zones(addresses map[fleet.OperatorID]string, first fleet.OperatorZones) fleet.OperatorZones {
+	zones := maps.Clone(first)
+	for id, zone := range first {
+		zones[id] = cmp.Or(m[addresses[id]].Zone, zone)
+	}
+	return zones
 }
 
 var learning sync.Mutex

@@ -214,6 +214,9 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [An API for platforms](decisions/an-api-for-platforms.md). HTTP, roles and a Go client.
 - [What an older part does with something newer](decisions/versions.md). Old parts and new formats.
 - [One fleet version that only rises](decisions/one-fleet-version.md). When the way back ends, and what waits for that.
+- [Staging a release by tenant](decisions/staging-a-release.md). Two programs on a machine, and waves that stop on harm.
+- [Pools of machines](decisions/pools.md). Why other pools look drained, and which pools are refused.
+- [An operator that moves to another zone](decisions/operators-in-new-zones.md). How its zone spreads, and why their number is still fixed.
 - [Ping every operator, then call one](decisions/finding-a-live-operator.md). Commands that answer while an operator is dead.
 - [The console runs where the person is](decisions/console-is-local.md). Where the console is served.
 - [Who times an outage](decisions/what-report-knows.md). Who times an outage.

@@ -98,6 +98,11 @@ func (c *Client) Events(ctx context.Context, name string) ([]Event, error) {
 	return list.Events, err
 }
 
+// Authority returns the certificates to trust and, during a rotation, who still uses the old authority.
+func (c *Client) Authority(ctx context.Context) (Authority, error) {
+	return do[Authority](ctx, c, request{method: http.MethodGet, path: "authority"})
+}
+
 // Upgrade returns the fleet's version and, if that is behind, the parts that it waits for.
 func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
 	return do[Upgrade](ctx, c, request{method: http.MethodGet, path: "upgrade"})

@@ -104,6 +104,14 @@ paths:
           description: What each cluster has used, including those that were deleted in the period.
           content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}
         default: {$ref: "#/components/responses/Error"}
+  /authority:
+    get:
+      operationId: getAuthority
+      responses:
+        "200":
+          description: The certificates to trust and, during a rotation, who still uses the old authority.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Authority"}}}
+        default: {$ref: "#/components/responses/Error"}
   /upgrade:
     get:
       operationId: getUpgrade
@@ -382,6 +390,30 @@ components:
       required: [ticket]
       properties:
         ticket: {type: string}
+    Authority:
+      type: object
+      required: [ca, rotating, inForce, oldUsers]
+      properties:
+        ca: {type: string, description: The PEM text that clients should trust. It has two certificates during a rotation.}
+        rotating: {type: boolean}
+        inForce: {type: array, items: {$ref: "#/components/schemas/Issuer"}, description: During a rotation the old authority comes first.}
+        oldUsers: {type: array, items: {$ref: "#/components/schemas/OldUser"}, description: Those whom the old authority's retirement would shut out. Afterwards it has the running machines that are shut out.}
+    Issuer:
+      type: object
+      required: [subject, keyId, ends]
+      properties:
+        subject: {type: string}
+        keyId: {type: string, description: "Its subject key identifier, in hexadecimal."}
+        issuedBy: {type: string, description: It is set for a company's intermediate.}
+        ends: {type: string, format: date-time}
+    OldUser:
+      type: object
+      required: [kind, name]
+      properties:
+        kind: {type: string, description: "machine, gateway, client, admin, provisioner or viewer"}
+        name: {type: string, description: "For a client, its cluster's."}
+        user: {type: string, description: The etcd user that a client logs in as.}
+        seen: {type: string, format: date-time, description: A machine that does not answer has none.}
     Upgrade:
       type: object
       required: [fleetVersion, release, due, older, silent]

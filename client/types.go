@@ -120,6 +120,37 @@ type Part struct {
 	Name string `json:"name"`
 }
 
+// Authority is the state of the fleet's certificate authority.
+type Authority struct {
+	// CA is the PEM text that clients should trust. It has two certificates during a rotation.
+	CA       string `json:"ca"`
+	Rotating bool   `json:"rotating"`
+	// InForce has the old authority first during a rotation.
+	InForce []Issuer `json:"inForce"`
+	// OldUsers are those whom the old authority's retirement would shut out. Afterwards it has the running machines that are shut out.
+	OldUsers []OldUser `json:"oldUsers"`
+}
+
+// Issuer is one key that signs the fleet's certificates.
+type Issuer struct {
+	Subject string `json:"subject"`
+	KeyID   string `json:"keyId"`
+	// IssuedBy is set for a company's intermediate.
+	IssuedBy string    `json:"issuedBy,omitzero"`
+	Ends     time.Time `json:"ends"`
+}
+
+// OldUser is a machine that does not answer, or a gateway, a person or a cluster's client that has shown an old certificate.
+type OldUser struct {
+	// Kind is machine, gateway, client, admin, provisioner or viewer.
+	Kind string `json:"kind"`
+	// Name is the cluster's, for a client.
+	Name string `json:"name"`
+	// User is the etcd user that a client logs in as.
+	User string    `json:"user,omitzero"`
+	Seen time.Time `json:"seen,omitzero"`
+}
+
 // FinishRequest says how to finish an upgrade.
 type FinishRequest struct {
 	// Version is the one to raise the fleet's to. By default it is the operator's release.

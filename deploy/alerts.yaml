@@ -233,7 +233,7 @@ groups:
           summary: The fleet has been paused for 2 hours, and nothing recovers while it is
           next: requorum resume --fleet
 
-      # A certificate renews itself with 30 days left, so this one has failed to.
+      # A certificate renews itself with 30 days left, so this one has failed to. The authority's needs `requorum authority rotate`.
       - alert: RequorumCertificateEnds
         expr: max by (job, fleet, role, name) (requorum_certificate_end_timestamp_seconds) - time() < 14 * 86400
         labels: { severity: ticket }

@@ -126,6 +126,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Reads with no commit](decisions/polls.md). Reads that need no commit, and a faster form that was unsafe.
 - [Later waits in the storm, with wills](decisions/later-waits-with-wills.md). An open regression, and the runs that show it.
 - [Asking only the quickest voters](decisions/asking-only-the-quickest.md). Fewer syncs for a read, and what spreading the clients costs.
+- [A company's authority, and rotating it](decisions/rotating-the-authority.md). What the fleet trusts, and how an old key becomes worthless while no request fails.
 - [A tenant's own authority](decisions/a-tenants-own-authority.md). Admitting its certificates, while they can name no part of the fleet.
 - [The write p99 under load](decisions/gate-tail.md). Where the write p99 came from.
 - [Proposing a lost write again](decisions/proposing-again.md). Saving the writes that a dead leader took.

@@ -60,6 +60,8 @@ func controllerCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&c.OperatorZones, "operator-zones", nil, "the zones that have an operator")
 	cmd.Flags().BoolVar(&c.TenantNamespaces, "tenant-namespaces", false, "also serve the namespaces that are labelled for this fleet")
 	cmd.Flags().TextVar(&c.FleetVersion, "fleet-version", c.FleetVersion, "raise the fleet's version to this, once every part runs that release")
+	cmd.Flags().StringVar(&c.AuthoritySecret, "authority-secret", "", "a TLS Secret with the company's intermediate; a new key in it begins a rotation")
+	cmd.Flags().IntVar(&c.Rotations, "authority-rotations", 0, "with no such Secret, how many times the fleet should have replaced its own key")
 	cmd.Flags().BoolVar(&c.ReleaseClusterIPs, "release-cluster-ips", false, "turn the clusters' Services that have IP addresses into names")
 	return cmd
 }

@@ -7,6 +7,13 @@ imagePullSecrets: []
 # soon as every part runs that release, and there is no way back. A new fleet begins at the newest version, and needs none.
 fleetVersion: ""
 
+authority:
+  # A Secret whose tls.crt and tls.key are your company's intermediate for this fleet, as cert-manager writes one.
+  # A new key in it begins a rotation. With none, the fleet makes a key of its own.
+  secret: ""
+  # With no such Secret, raise this by one to begin a rotation to a new key of the fleet's own.
+  rotations: 0
+
 # For every pod. With none, the chart makes a class of its own, of 1000000.
 priorityClassName: ""
 

@@ -67,6 +67,9 @@ func renewing(ctx context.Context, client *access.Client, run func() error) erro
 	meanwhile.Wait()
 	if !errors.Is(err, access.ErrNoOperator) && !rpc.BadCertificate(err) {
 		renew(ctx)
+		if trust := client.Trust(); trust.UnderWay() {
+			_ = client.Follow(ctx, trust) // a role that this command did not use stays listed by `authority status`
+		}
 	}
 	return err
 }

@@ -53,7 +53,7 @@ func credentialsCommand(g *globals) *cobra.Command {
 				return err
 			}
 			if denial := deniedAt(cmd.Context(), out); denial != nil {
-				return errors.Join(fleet.Refuse(fleet.Duplicate, "the operators refuse that name, so give another: %v", denial), os.RemoveAll(filepath.Join(out, "access")))
+				return errors.Join(fleet.Refuse(fleet.Duplicate, "the operators refuse those credentials, so give another name, or an authority that has not been retired: %v", denial), os.RemoveAll(filepath.Join(out, "access")))
 			}
 			reply := map[string]string{"identity": id.String(), "dir": out, "cacert": files.CA(), "cert": files.Cert(), "key": files.Key()}
 			return g.print(cmd, reply, func(w io.Writer) {

@@ -28,6 +28,7 @@ const defaultOperatorPort = "7300"
 
 func initCommand(g *globals) *cobra.Command {
 	var operators []string
+	var given intermediateFlags
 	part := hosts.Part{Operator: &hosts.Operator{Peers: map[fleet.OperatorID]string{}, Zones: fleet.OperatorZones{}}}
 	cmd := &cobra.Command{
 		Use: "init --operator ZONE=HOST... --backup-url URL", Short: "Make a new fleet's authority and ledger, for plain hosts",
@@ -39,7 +40,11 @@ func initCommand(g *globals) *cobra.Command {
 			if err := cmp.Or(readOperators(operators, part.Operator), checkSetup(part)); err != nil {
 				return err
 			}
-			if err := found(g.dir, part); err != nil {
+			authority, err := given.read()
+			if err != nil {
+				return err
+			}
+			if err := found(g.dir, part, authority); err != nil {
 				return err
 			}
 			return g.print(cmd, part.Operator, func(w io.Writer) {
@@ -56,6 +61,7 @@ func initCommand(g *globals) *cobra.Command {
 			})
 		},
 	}
+	given.add(cmd)
 	f := cmd.Flags()
 	f.StringArrayVar(&operators, "operator", nil, "an operator as `ZONE=HOST`[:PORT]; give 3 or 5. Each uses three ports, from "+defaultOperatorPort)
 	f.StringVar(&part.BackupURL, "backup-url", "", "the backup store: an s3:// or azblob:// `URL`, or a directory that every host mounts")
@@ -110,7 +116,7 @@ func isEndpoint(address string) bool {
 }
 
 // found builds the fleet in a draft, so that a failure leaves nothing.
-func found(dir string, part hosts.Part) error {
+func found(dir string, part hosts.Part, company pki.Intermediate) error {
 	dir = filepath.Clean(dir)
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return fleet.Refuse(fleet.Invalid, "%s is not empty, and a fleet is made only once: name another directory with --dir", dir)
@@ -124,7 +130,7 @@ func found(dir string, part hosts.Part) error {
 	}
 	defer os.RemoveAll(draft)
 	keys := pki.Dir(filepath.Join(draft, "authority"))
-	authority, err := pki.CreateAuthority(string(keys))
+	authority, err := company.CreateAuthority(string(keys))
 	if err != nil {
 		return err
 	}

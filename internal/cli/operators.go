@@ -56,7 +56,7 @@ func operatorsCommand(g *globals) *cobra.Command {
 			if err := mayReplace(ctx, client, *part.Operator, id, host); err != nil {
 				return err
 			}
-			if err := client.CheckAuthority(keys); err != nil {
+			if _, err := client.Authority(keys); err != nil {
 				return err
 			}
 			if entries, _ := os.ReadDir(string(site)); slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" }) {

@@ -45,7 +45,7 @@ func serveCommand(g *globals) *cobra.Command {
 			case len(part.Operators) == 0 || part.Machine == nil && part.Gateway == nil:
 				return fleet.Refuse(fleet.Invalid, "the part.json in %s is incomplete: run `requorum join` again", site)
 			case site.Expired():
-				return fleet.Refuse(fleet.Denied, "the certificate in %s has run out: run `requorum join` again, which keeps the volumes", site)
+				return fleet.Refuse(fleet.Denied, "the certificate in %s has run out, or its authority has been retired: run `requorum join` again, which keeps the volumes", site)
 			}
 			creds, err := pki.Load(site.Credentials())
 			if err != nil {

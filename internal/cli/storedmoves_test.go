@@ -26,7 +26,7 @@ import (
 
 func movedOperator(moves rpc.Moves) *http.ServeMux {
 	mux := http.NewServeMux()
-	api.Ping.Handle(mux, func(context.Context, rpc.None) (rpc.None, error) { return rpc.None{}, nil })
+	api.Ping.Handle(mux, func(context.Context, rpc.None) (pki.Trust, error) { return pki.Trust{}, nil })
 	api.ExchangeMoves.Handle(mux, func(context.Context, rpc.Moves) (rpc.Moves, error) { return moves, nil })
 	return mux
 }

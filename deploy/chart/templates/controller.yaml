@@ -29,6 +29,12 @@ spec:
             - {{ print "--operator-zones=" (include "requorum.operatorZones" .) | quote }}
             - --tenant-namespaces={{ .Values.tenantNamespaces | default false }}
             - --release-cluster-ips={{ .Values.gateway.releaseClusterIPs | default false }}
+            {{- with (.Values.authority).secret }}
+            - {{ print "--authority-secret=" . | quote }}
+            {{- end }}
+            {{- with (.Values.authority).rotations }}
+            - --authority-rotations={{ int . }}
+            {{- end }}
             {{- with .Values.fleetVersion }}
             - {{ print "--fleet-version=" . | quote }}
             {{- end }}

@@ -29,6 +29,8 @@ type Callers struct {
 	last sync.Map
 	// renewed has the end of the certificate that this operator last gave each.
 	renewed sync.Map
+	// used has each caller's last api.Sighting of either authority during a rotation.
+	used sync.Map
 }
 
 // reconnectEvery bounds the handshakes of a machine or gateway that can't renew.
@@ -41,6 +43,7 @@ type shown struct{ at, ends, asked time.Time }
 func (c *Callers) NoteRenewal(signed pki.Signed) {
 	if cert, id, err := pki.ReadCertificate(signed.Cert); err == nil {
 		c.renewed.Store(id, cert.NotAfter)
+		c.noteUse(cert, func() pki.Trust { return signed.Trust })
 	}
 }
 

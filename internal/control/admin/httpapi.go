@@ -41,6 +41,7 @@ func (s *Server) routes() map[string]route {
 		"GET /api/v1/copies":                        {api.ListCopies.Admit, s.getCopies},
 		"GET /api/v1/top":                           {api.GetTop.Admit, s.getTop},
 		"GET /api/v1/usage":                         {api.GetUsage.Admit, s.getUsage},
+		"GET /api/v1/authority":                     {api.GetAuthority.Admit, s.getAuthority},
 		"GET /api/v1/upgrade":                       {api.GetUpgrade.Admit, s.getUpgrade},
 		"POST /api/v1/upgrade/finish":               {api.FinishUpgrade.Admit, s.postFinish},
 		"GET /api/v1/rollout":                       {api.GetRollout.Admit, s.getRollout},

@@ -33,7 +33,7 @@ func TestTheOpenAPIFileHasEveryRouteAndField(t *testing.T) {
 
 	types := []any{
 		client.Spec{}, client.Limits{}, client.Status{}, client.Cluster{}, client.ClusterList{}, client.CertificateRequest{}, client.Certificate{},
-		client.Event{}, client.EventList{}, client.Ticket{}, client.Error{}, client.Upgrade{}, client.Part{}, client.FinishRequest{},
+		client.Event{}, client.EventList{}, client.Ticket{}, client.Error{}, client.Authority{}, client.Issuer{}, client.OldUser{}, client.Upgrade{}, client.Part{}, client.FinishRequest{},
 		client.Copy{}, client.CopyList{}, client.Top{}, client.ClusterLoad{}, client.MachineLoad{}, client.Usage{}, client.Span{}, client.ClusterUsage{},
 		client.Rollout{}, client.RolloutCluster{}, client.RolloutMachine{}, client.RolloutRequest{},
 	}

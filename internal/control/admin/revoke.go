@@ -58,6 +58,11 @@ func (s *Server) revoke(ctx context.Context, id pki.Identity, withClients bool) 
 			also = ", and the clients' certificates that they fetched"
 		}
 	}
+	if trust := s.Authority.Trust(); trust.Rotation > 0 && id == trust.Retirement() {
+		if also = ", and so retired the old authority"; trust.Stage < pki.Leaving {
+			return cut, fleet.Refuse(fleet.Invalid, "%s is the old authority, which the fleet's parts still use: run `requorum authority retire`", id)
+		}
+	}
 	slog.Warn("asked to revoke", "identity", id, "by", rpc.Caller(ctx))
 	settings, err := s.updateSettings(doing(ctx, "revoked %s%s", id, also), func(s *fleet.Settings) (bool, error) {
 		before := len(s.Revoked)
@@ -149,7 +154,7 @@ var grantsNothing = []string{api.Ping.Path, api.ExchangeMoves.Path, api.SignCert
 // Guard has an operator with a new disk read the ledger, and so who was revoked, before it does anything for a person. Any
 // operator confirms its list before it does more for one than a viewer may ask, since it may have missed a revocation.
 func (d Deps) Guard(next http.Handler) http.Handler {
-	vetted := rpc.Vetted(d.Callers.noting(next), func(r *http.Request) error {
+	vetted := rpc.Vetted(d.Callers.noting(d.Callers.sighting(d.Credentials, next)), func(r *http.Request) error {
 		switch cert := r.TLS.PeerCertificates[0]; {
 		case !givesOrders(cert):
 			return nil

@@ -131,6 +131,7 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 	api.RefuseOldCommands(mux)
 	api.Restore.Handle(mux, s.restore)
 	api.SucceedFleet.Handle(mux, s.succeedFleet)
+	s.mountAuthority(mux)
 	api.Drain.Handle(mux, s.drain)
 	s.mountMaintenance(mux)
 	s.mountMeter(mux)
@@ -155,11 +156,11 @@ func Mount(mux *http.ServeMux, deps Deps) *Server {
 // view, and is still better than none.
 const idleHandicap = 250 * time.Millisecond
 
-func (s *Server) ping(context.Context, rpc.None) (rpc.None, error) {
+func (s *Server) ping(context.Context, rpc.None) (pki.Trust, error) {
 	if s.idle.Load() {
 		time.Sleep(idleHandicap)
 	}
-	return rpc.None{}, nil
+	return s.Authority.Trust(), nil
 }
 
 // hasRead fails until the ledger has been read, since the fleet would look empty. That is not a

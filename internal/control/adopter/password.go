@@ -1,26 +1,17 @@
 package adopter
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"encoding/base64"
 
 	"requorum/internal/core/adoption"
+	"requorum/internal/wire/pki"
 )
 
 // The ledger's log and free pages keep what a record has dropped, and the old cluster's password goes on working in the new one.
 // So the ledger gets it only under a key of the fleet's authority, whose holder can be root in any cluster already.
 
-func (a *Adopter) passwordCipher() (cipher.AEAD, error) {
-	key, err := a.Authority.Secret("the passwords of adoptions")
-	if err != nil {
-		return nil, err
-	}
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		return nil, err
-	}
-	return cipher.NewGCMWithRandomNonce(block)
+func (a *Adopter) passwordCipher() pki.Cipher {
+	return a.Authority.Cipher("the passwords of adoptions")
 }
 
 // decrypted returns a password that was stored in the clear, before release 0.1, as it is.
@@ -29,11 +20,7 @@ func (a *Adopter) decrypted(stored string) string {
 	if err != nil || stored == "" {
 		return stored
 	}
-	aead, err := a.passwordCipher()
-	if err == nil {
-		data, err = aead.Open(nil, nil, data, nil)
-	}
-	if err != nil {
+	if data, err = a.passwordCipher().Decrypt(data); err != nil {
 		return stored
 	}
 	return string(data)
@@ -51,10 +38,7 @@ func (a *Adopter) inTheClear(change func(*adoption.Record) error) func(*adoption
 			r.Source.Password = stored
 			return nil
 		}
-		aead, err := a.passwordCipher()
-		if err == nil {
-			r.Source.Password = base64.StdEncoding.EncodeToString(aead.Seal(nil, nil, []byte(r.Source.Password), nil))
-		}
-		return err
+		r.Source.Password = base64.StdEncoding.EncodeToString(a.passwordCipher().Encrypt([]byte(r.Source.Password)))
+		return nil
 	}
 }

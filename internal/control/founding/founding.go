@@ -4,11 +4,9 @@ package founding
 import (
 	"errors"
 	"net"
-	"os"
 
 	"requorum/internal/control/ledger"
 	"requorum/internal/core/fleet"
-	"requorum/internal/durable"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/pki"
 )
@@ -20,18 +18,8 @@ func Operator(site hosts.Site, id fleet.OperatorID, authority pki.Dir, part host
 	if err != nil {
 		return fleet.Refuse(fleet.Invalid, "%s is not one of the fleet's operators", id)
 	}
-	own := pki.Dir(site.Authority())
-	if err := os.MkdirAll(string(own), 0o700); err != nil {
+	if err := pki.Dir(site.Authority()).CopyAuthority(authority); err != nil {
 		return err
-	}
-	for _, file := range []func(pki.Dir) string{pki.Dir.Key, pki.Dir.Cert} {
-		text, err := os.ReadFile(file(authority))
-		if err == nil {
-			err = durable.WriteFile(file(own), text, 0o600)
-		}
-		if err != nil {
-			return err
-		}
 	}
 	signer, err := pki.LoadAuthority(string(authority))
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ import (
 	"sigs.k8s.io/controller-runtime/pkg/reconcile"
 	"sigs.k8s.io/controller-runtime/pkg/source"
 
+	"requorum/internal/control/rotation"
 	"requorum/internal/core/fleet"
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
@@ -61,6 +63,9 @@ type Controller struct {
 	ReleaseClusterIPs bool
 	// FleetVersion is what the fleet's version is raised to, once every part runs that release.
 	FleetVersion fleet.Version
+	// AuthoritySecret names a Secret with the company's intermediate. With none, the fleet makes its own keys, and has rotated them Rotations times.
+	AuthoritySecret string
+	Rotations       int
 	// Dir gets an admin's credentials, for the controller and for commands that people run in its pod.
 	Dir string
 
@@ -76,9 +81,14 @@ type Controller struct {
 	fleet     *access.Client
 	// seen is nil until the first pass.
 	seen atomic.Pointer[world]
+	// introduced is the last rotation whose overlap this process has seen begin everywhere. Only keepAuthority uses it.
+	introduced int
+	// reached is how far the operators have said that the authority's last rotation has come. It is replaced only by a later state.
+	reached atomic.Pointer[pki.Trust]
 
 	// Only the passes use these. rebuilt is as in world, and was read at rebuildsRead.
 	renewed, rebuilt, rebuildsRead time.Time
+	renewedUnder                   *pki.Trust
 	stuck                          stuck
 	// crashes has the last that was told of each pod.
 	crashes map[string]string
@@ -101,7 +111,7 @@ func (c *Controller) Run(ctx context.Context, config *rest.Config) error {
 		wait.NonSlidingUntilWithContext(ctx, func(ctx context.Context) { c.pass(ctx, news) }, passEvery)
 		return nil
 	})
-	if err := errors.Join(m.Add(follow), m.Add(manager.RunnableFunc(c.raiseVersion)), c.addReconcilers(m, news)); err != nil {
+	if err := errors.Join(m.Add(follow), m.Add(manager.RunnableFunc(c.raiseVersion)), m.Add(manager.RunnableFunc(c.keepAuthority)), c.addReconcilers(m, news)); err != nil {
 		return err
 	}
 	return m.Start(ctx)
@@ -224,6 +234,9 @@ func (c *Controller) connect(ctx context.Context) error {
 	if c.authority, err = pki.LoadAuthority(keys); err != nil {
 		return err
 	}
+	if err := os.WriteFile(rotation.ManagedFile(pki.Dir(keys)), []byte(managed), 0o600); err != nil {
+		return err
+	}
 	if err := c.claimServices(ctx, operators); err != nil {
 		return err
 	}
@@ -237,7 +250,8 @@ func (c *Controller) connect(ctx context.Context) error {
 
 // renew replaces the controller's own certificates, and the token.
 func (c *Controller) renew(ctx context.Context) error {
-	if time.Since(c.renewed) < renewEvery {
+	trust := c.reached.Load()
+	if time.Since(c.renewed) < renewEvery && trust == c.renewedUnder {
 		return nil
 	}
 	token, err := hosts.NewToken(c.authority, c.operators, person, tokenLife)
@@ -249,7 +263,7 @@ func (c *Controller) renew(ctx context.Context) error {
 	if err := errors.Join(c.put(ctx, secret), c.renewScraper(ctx)); err != nil {
 		return err
 	}
-	c.renewed = time.Now()
+	c.renewed, c.renewedUnder = time.Now(), trust
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +41,7 @@ func (c *Controller) expose(ctx context.Context, cluster *EtcdCluster, s standin
 func (c *Controller) keepSecret(ctx context.Context, owned metav1.ObjectMeta, name fleet.ClusterName, uid fleet.ClusterUID) error {
 	holder := pki.TenantOf(name, uid)
 	secret, missing := get[corev1.Secret](ctx, c.kube, owned.Namespace, owned.Name)
-	if client.IgnoreNotFound(missing) != nil || time.Until(expiry(secret.Data[corev1.TLSCertKey], holder)) > renewWithin {
+	if client.IgnoreNotFound(missing) != nil || time.Until(expiry(secret.Data[corev1.TLSCertKey], holder)) > renewWithin && !outdated(secret, c.reached.Load()) {
 		return missing
 	}
 	tenant, err := c.fleet.Tenant(ctx, name)
@@ -60,6 +61,16 @@ func (c *Controller) keepSecret(ctx context.Context, owned metav1.ObjectMeta, na
 	}
 	secret.Data = data
 	return c.kube.Update(ctx, secret)
+}
+
+// outdated reports whether a rotation asks for other files in a TLS Secret. They change twice: when the overlap begins,
+// and when the old authority is retired.
+func outdated(secret *corev1.Secret, trust *pki.Trust) bool {
+	if trust == nil || trust.Stage < pki.Overlap {
+		return false
+	}
+	cert, _, err := pki.ReadCertificate(secret.Data[corev1.TLSCertKey])
+	return err != nil || trust.IsOld(cert) || trust.Stage == pki.Retired && bytes.Count(secret.Data[authorityKey], []byte("-----BEGIN")) > 1
 }
 
 // tlsData reads the files of a TLS Secret.

@@ -67,7 +67,11 @@ func (c *Controller) found(ctx context.Context) (*corev1.Secret, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(scratch)
-	if _, err := pki.CreateAuthority(scratch); err != nil {
+	company, err := c.intermediate(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := company.CreateAuthority(scratch); err != nil {
 		return nil, err
 	}
 	var errs [3]error
@@ -84,7 +88,7 @@ func (c *Controller) found(ctx context.Context) (*corev1.Secret, error) {
 
 func secretLost(trace string) error {
 	return fleet.Refuse(fleet.NotFound, "the Secret %s is gone, and %s shows that this namespace has a fleet. Put the Secret back from a backup, or make it again from an operator's disk: "+
-		"key.pem and cert.pem are in its directory authority, and operators.json is the field operator of its part.json. "+
+		"key.pem, cert.pem and any rotations.json are in its directory authority, and operators.json is the field operator of its part.json. "+
 		"To give up that fleet and all its data instead, uninstall the chart, and delete the claims, the Secret %s and the Services %s*", fleetSecret, trace, joinSecret, servicePrefix)
 }
 
@@ -94,6 +98,9 @@ func unpack(secret *corev1.Secret, dir pki.Dir) (operators hosts.Operator, err e
 		json.Unmarshal(secret.Data["operators.json"], &operators), os.MkdirAll(string(dir), 0o700),
 		os.WriteFile(dir.Key(), secret.Data["key.pem"], 0o600), os.WriteFile(dir.Cert(), secret.Data["cert.pem"], 0o600),
 	)
+	if rotations := secret.Data[rotationsKey]; err == nil && rotations != nil {
+		err = os.WriteFile(dir.Rotations(), rotations, 0o600)
+	}
 	return operators, err
 }
 

@@ -1,7 +1,6 @@
 package kubernetes
 
 import (
-	"bytes"
 	"context"
 	"path/filepath"
 	"time"
@@ -23,7 +22,7 @@ const (
 func (c *Controller) renewScraper(ctx context.Context) error {
 	holder, dir := pki.Identity{Role: pki.Viewer, Name: scraper}, pki.Dir(filepath.Join(c.Dir, scraper))
 	was, err := get[corev1.Secret](ctx, c.live, c.Namespace, metricsSecret)
-	ours := bytes.Equal(was.Data[authorityKey], c.home[authorityKey])
+	ours := pki.FleetIn(was.Data[authorityKey]) == c.authority.Fleet() && !outdated(was, new(c.authority.Trust()))
 	if client.IgnoreNotFound(err) != nil || ours && time.Until(expiry(was.Data[corev1.TLSCertKey], holder)) > renewWithin {
 		return err
 	}

@@ -28,7 +28,7 @@ func testTheControllerAsksForTheChartsVersionUntilItIsRaised(t *testing.T) {
 	creds, err := pki.Load(keys)
 	require.NoError(t, err)
 	operator, asked := http.NewServeMux(), make(chan api.FinishRequest, 10)
-	api.Ping.Handle(operator, func(context.Context, rpc.None) (rpc.None, error) { return rpc.None{}, nil })
+	api.Ping.Handle(operator, func(context.Context, rpc.None) (pki.Trust, error) { return pki.Trust{}, nil })
 	api.DrawTicket.Handle(operator, func(context.Context, rpc.None) (fleet.Ticket, error) { return 1, nil })
 	api.FinishUpgrade.Handle(operator, func(_ context.Context, req api.FinishRequest) (none api.Upgrade, _ error) {
 		if asked <- req; len(asked) < 3 {

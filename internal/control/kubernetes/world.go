@@ -19,6 +19,7 @@ import (
 	"requorum/internal/platform/hosts"
 	"requorum/internal/wire/access"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
@@ -43,6 +44,8 @@ type world struct {
 
 // fleetWide is what every EtcdCluster depends on.
 type fleetWide struct {
+	// trust is as in Controller.reached.
+	trust *pki.Trust
 	// rebuilt is when the ledger was last rebuilt, or zero.
 	rebuilt time.Time
 	// unseen is set if the fleet said nothing.
@@ -101,7 +104,7 @@ func (c *Controller) look(ctx context.Context) (world, error) {
 	if err = errors.Join(err, unlisted); err != nil {
 		w = world{fleetWide: fleetWide{unseen: true}}
 	}
-	w.pods = pointers(pods.Items)
+	w.pods, w.trust = pointers(pods.Items), c.reached.Load()
 	w.ownEndpoints = c.needsOwnEndpoints(ctx)
 	return w, err
 }

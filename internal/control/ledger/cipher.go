@@ -3,9 +3,6 @@ package ledger
 import (
 	"bytes"
 	"compress/flate"
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/rand"
 	"io"
 	"sync"
 
@@ -14,22 +11,15 @@ import (
 
 // packer compresses and encrypts what holders keep of the ledger. An agent may read no other machine's
 // clusters, and a survivor must take no entry or view that an operator did not write.
-type packer struct{ aead cipher.AEAD }
+type packer struct{ cipher pki.Cipher }
 
 // newPacker has a key of its own if there is no authority, and then no other operator can take over.
-func newPacker(authority *pki.Authority) (p packer, err error) {
-	key := []byte(rand.Text())[:aes.BlockSize]
-	if authority != nil {
-		key, err = authority.Secret("requorum: what holders keep of the ledger")
+func newPacker(authority *pki.Authority) (packer, error) {
+	if authority == nil {
+		lone, err := pki.LoneCipher()
+		return packer{lone}, err
 	}
-	if err != nil {
-		return p, err
-	}
-	block, err := aes.NewCipher(key)
-	if err == nil {
-		p.aead, err = cipher.NewGCMWithRandomNonce(block)
-	}
-	return p, err
+	return packer{authority.Cipher("requorum: what holders keep of the ledger")}, nil
 }
 
 var compressors = sync.Pool{New: func() any {
@@ -44,11 +34,11 @@ func (p packer) pack(plain []byte) []byte {
 	w.Reset(&small)
 	_, _ = w.Write(plain) // a buffer takes everything
 	_ = w.Close()
-	return p.aead.Seal(nil, nil, small.Bytes(), nil)
+	return p.cipher.Encrypt(small.Bytes())
 }
 
 // unpack returns a reader with nothing in it, unless an operator of this fleet packed the data.
 func (p packer) unpack(packed []byte) io.Reader {
-	small, _ := p.aead.Open(nil, nil, packed, nil)
+	small, _ := p.cipher.Decrypt(packed)
 	return flate.NewReader(bytes.NewReader(small))
 }

@@ -114,6 +114,9 @@ func (r *replica) startEtcd(dataDir string, db *sums.Guard) (*etcdserver.EtcdSer
 	*node = rivalWatch{*node, &r.rival}
 	etcdhooks.ReplaceableRaft(server) // so that no snapshot overtakes a change of membership
 	etcdhooks.RedirectPeers(server, rpc.DialForRaft, rpc.DialForSnapshot, func(address string) string { return rpc.MovesOf(creds).Follow(address) })
+	etcdhooks.SecurePeers(server, r.credentials.SecurePeers)
+	etcdhooks.SecurePeerCalls(server, r.credentials.SecurePeers)
+	etcdhooks.StopProbing(server)    // the probes would go on trusting an authority that has been retired
 	etcdhooks.EndCallsAtStop(server) // a takeover waits for the stop
 	etcdhooks.Start(server)
 	return server, nil

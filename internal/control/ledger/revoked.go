@@ -106,10 +106,14 @@ func (s *Store) rebuildUnlessRevoked(ctx context.Context, req RebuildRequest) (R
 	return s.rebuild(ctx, req)
 }
 
-// tagOf is the name under which the backup store lists a revoked admin.
-func (s *Store) tagOf(identity string) (string, error) {
-	secret, err := s.authority.Secret("the revocation of " + strings.ToLower(identity))
-	return hex.EncodeToString(secret), err
+// tagsOf are the names under which the backup store may list a revoked admin, one for each key that the authority has had.
+// The first is the one to write.
+func (s *Store) tagsOf(identity string) (tags []string, _ error) {
+	secrets, err := s.authority.Secrets("the revocation of " + strings.ToLower(identity))
+	for _, secret := range secrets {
+		tags = append(tags, hex.EncodeToString(secret))
+	}
+	return tags, err
 }
 
 // ShareRevokedAdmins tells the backup store of the admins on a list.
@@ -117,11 +121,11 @@ func (s *Store) ShareRevokedAdmins(ctx context.Context, revoked pki.Revoked) err
 	var tags []string
 	for _, identity := range revoked {
 		if s.authority != nil && strings.HasPrefix(identity, pki.Identity{Role: pki.Admin}.String()) {
-			tag, err := s.tagOf(identity)
+			own, err := s.tagsOf(identity)
 			if err != nil {
 				return err
 			}
-			tags = append(tags, tag)
+			tags = append(tags, own[0])
 		}
 	}
 	if len(tags) == 0 || s.surveyor.Backups == nil {
@@ -136,13 +140,13 @@ func (s *Store) askStore(ctx context.Context, caller pki.Identity) error {
 	if s.authority == nil || s.surveyor.Backups == nil {
 		return nil
 	}
-	tag, err := s.tagOf(caller.String())
+	tags, err := s.tagsOf(caller.String())
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	switch revoked, err := s.surveyor.Backups.HasRevokedAdmin(ctx, s.surveyor.Fleet, tag); {
+	switch revoked, err := s.surveyor.Backups.HasRevokedAdmin(ctx, s.surveyor.Fleet, tags...); {
 	case revoked:
 		return fleet.Refuse(fleet.Denied, "%s was revoked", caller)
 	case err != nil:

@@ -33,7 +33,7 @@ func (o *Operator) grantLease(ctx context.Context, request api.LeaseRequest) (ap
 	if err := o.syncLedger(ctx); err != nil {
 		return grant, err
 	}
-	grant.Revoked = o.Credentials.Revoked()
+	grant.Revoked, grant.Trust = o.Credentials.Revoked(), o.Authority.Trust()
 	if o.Removed != nil {
 		grant.Revoked = append(o.Removed(), grant.Revoked...)
 	}

@@ -221,7 +221,7 @@ func Run(ctx context.Context, cfg Config) error {
 		func(ctx context.Context) { o.uploadKept(ctx, people) },
 		func(ctx context.Context) { o.finishRestores(ctx, people) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
-		adoptions.Run, deps.Meter.Run, deps.Steerer.Run, o.followZones,
+		adoptions.Run, deps.Meter.Run, people.FollowAuthority, deps.Steerer.Run, o.followZones,
 		o.hints.run, o.listener.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.mendArchives, o.compareWithStore, o.gatherLateBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })

@@ -1,4 +1,4 @@
-// Package ownca gives tests a tenant's own certificate authority, which is not the fleet's.
+// Package ownca gives tests a tenant's or a company's own certificate authority, which is not the fleet's.
 package ownca
 
 import (
@@ -38,6 +38,13 @@ func (a Issued) Client(name string, uris ...*url.URL) Issued {
 // PEM is the certificate alone.
 func (a Issued) PEM() string {
 	return string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: a.Leaf.Raw}))
+}
+
+// KeyPEM is its private key.
+func (a Issued) KeyPEM() string {
+	der, err := x509.MarshalPKCS8PrivateKey(a.PrivateKey)
+	require.NoError(a.t, err)
+	return string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}))
 }
 
 // ShownBy returns a client's configuration that shows this certificate, whichever authorities the server asks for.

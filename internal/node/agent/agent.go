@@ -298,6 +298,7 @@ func (a *agent) routes() http.Handler {
 	api.ListDeletionOrders.Handle(mux, a.deleting.list)
 	api.ReadPolicy.Handle(mux, a.policy.read)
 	api.AskRelease.Handle(mux, a.tellReleases)
+	api.TellTrust.Handle(mux, a.hearTrust)
 	api.TellRevoked.Handle(mux, a.hearRevoked)
 	api.ListRevoked.Handle(mux, func(context.Context, rpc.None) (pki.Revoked, error) { return a.Credentials.Revoked() })
 	a.keeperRoutes(mux)

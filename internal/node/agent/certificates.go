@@ -29,6 +29,9 @@ func (a *agent) memberCredentials(ctx context.Context, id fleet.VolumeID, early 
 	if err := dir.RevokeAs(a.Credentials); err != nil {
 		return dir, err
 	}
+	if err := dir.Learn(a.Credentials.Trust()); err != nil {
+		return dir, err
+	}
 	good := func() bool {
 		renew, expiry := dir.Deadlines()
 		return time.Now().Before(renew) || !early && time.Now().Before(expiry)

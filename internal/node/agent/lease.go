@@ -78,6 +78,7 @@ func (a *agent) takeGrant(grant api.LeaseGrant) {
 	a.programs.news.raise()
 	a.noteOpened(grant)
 	go func() { // a disk that hangs must hold up no lease
+		a.learn(grant.Trust)
 		if grant.Policy.FleetVersion > a.policy.fleetVersion() {
 			slog.Info("the fleet's version has risen", "to", grant.Policy.FleetVersion)
 		}

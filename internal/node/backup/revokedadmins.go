@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"os"
+	"slices"
 
 	"requorum/internal/core/fleet"
 )
@@ -25,7 +26,7 @@ func (s *Store) NoteRevokedAdmins(ctx context.Context, id fleet.ID, tags []strin
 
 // HasRevokedAdmin needs no mark, since an empty store is claimed only after the ledger is rebuilt.
 // But a directory must be there, and not be known for a missing mount.
-func (s *Store) HasRevokedAdmin(ctx context.Context, id fleet.ID, tag string) (bool, error) {
+func (s *Store) HasRevokedAdmin(ctx context.Context, id fleet.ID, tags ...string) (bool, error) {
 	if s.dir != "" {
 		_, err := watched(ctx, s, func(context.Context, *progress) (bool, error) {
 			if _, err := os.Stat(s.dir); err != nil {
@@ -38,5 +39,5 @@ func (s *Store) HasRevokedAdmin(ctx context.Context, id fleet.ID, tag string) (b
 		}
 	}
 	noted, err := s.objects(ctx, revokedAdminsPrefix(id))
-	return noted[revokedAdminsPrefix(id)+tag] != nil, err
+	return slices.ContainsFunc(tags, func(tag string) bool { return noted[revokedAdminsPrefix(id)+tag] != nil }), err
 }

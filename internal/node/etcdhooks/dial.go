@@ -64,6 +64,20 @@ func DialPeersWith(s *etcdserver.EtcdServer, messages, snapshots Dialler) {
 	*streams, *pipeline = redial(*streams, messages), byPath{snapshots: redial(*pipeline, snapshots), messages: redial(*pipeline, messages)}
 }
 
+// SecurePeers hands a function each transport that carries Raft's messages or snapshots. Call it right after DialPeersWith.
+func SecurePeers(s *etcdserver.EtcdServer, secure func(*http.Transport)) {
+	t := stockTransport(s)
+	pipeline := (*field[http.RoundTripper](t, "pipelineRt")).(byPath)
+	for _, rt := range []http.RoundTripper{*field[http.RoundTripper](t, "streamRt"), pipeline.messages, pipeline.snapshots} {
+		secure(rt.(*http.Transport))
+	}
+}
+
+// SecurePeerCalls hands it the transport of PeerCalls, which nothing may have wrapped.
+func SecurePeerCalls(s *etcdserver.EtcdServer, secure func(*http.Transport)) {
+	secure((*PeerCalls(s)).(*http.Transport))
+}
+
 func stockTransport(s *etcdserver.EtcdServer) *rafthttp.Transport {
 	inner := *Transport(s)
 	if wrapped, ok := inner.(installTransport); ok {

@@ -92,7 +92,7 @@ func (m *member) openClientPort(ctx context.Context, l net.Listener) (*clientSer
 	s.listener = &clientListener{Listener: m.intake.Listen(l, max(1, int(min(files.Cur, math.MaxInt32))-reservedFiles)), leaving: s.leaving}
 	s.closed, s.markClosed = context.WithCancel(ctx)
 	web, inside := jsonapi.NewHandoff(l.Addr()), jsonapi.NewHandoff(l.Addr())
-	s.direct = m.newGRPCServer(s.listener, clientPort{credentials.NewTLS(nil), &m.clientCA, web, &m.ending, m.intake})
+	s.direct = m.newGRPCServer(s.listener, clientPort{credentials.NewTLS(nil), &m.clientCA, m.clientTLS, web, &m.ending, m.intake})
 	s.inner = m.newGRPCServer(s.listener, insidePort{insecure.NewCredentials()})
 	s.web = &http.Server{ReadHeaderTimeout: headerTimeout, ConnState: noteIdle, HTTP2: liveintake.HTTP2(int(min(m.node.Cfg.MaxConcurrentStreams, math.MaxInt32)))}
 	failed := make(chan error, 3)
@@ -191,6 +191,7 @@ func (l *clientListener) intakeOf(address string) *liveintake.Conn {
 type clientPort struct {
 	credentials.TransportCredentials
 	ca     *clientCA
+	config func() *tls.Config
 	web    *jsonapi.Handoff
 	ending *endingCertificate
 	intake *liveintake.Port
@@ -203,7 +204,7 @@ func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 	onlyGRPC := false
 	conn := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		onlyGRPC = slices.Contains(hello.SupportedProtos, "h2") && !slices.Contains(hello.SupportedProtos, "http/1.1")
-		return p.ca.current.Load().config, nil
+		return p.config(), nil
 	}})
 	if err := raw.(*clientConn).intake.Handshake(headerTimeout, conn.Handshake); err != nil {
 		if len(conn.ConnectionState().PeerCertificates) > 0 {
@@ -215,6 +216,7 @@ func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 	if err := p.ca.check(raw.(*clientConn)); err != nil { // it may have changed during the handshake
 		return nil, nil, err
 	}
+	p.ca.sightings.note(conn.ConnectionState().PeerCertificates[0], p.ca.current.Load().fleets)
 	p.ending.watch(raw.(*clientConn))
 	if onlyGRPC {
 		frames := &framedConn{Conn: conn}

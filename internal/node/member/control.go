@@ -34,6 +34,7 @@ func (m *member) controlCalls() http.Handler {
 		m.creds.TurnAway(revoked)
 		return none, nil
 	})
+	api.TellTrust.Handle(mux, m.hearTrust)
 	api.PushLeaseBound.Handle(mux, m.takeLeaseBound)
 	api.Propose.Handle(mux, m.propose)
 	api.Fill.Handle(mux, m.fill)

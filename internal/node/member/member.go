@@ -18,6 +18,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable/budget"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/liveintake"
 	"requorum/internal/node/member/leases"
@@ -244,6 +245,7 @@ func (m *member) boot(ctx context.Context) error {
 	if err := etcddir.DropLeftovers(m.dataDir()); err != nil { // this boot may have repaired the log
 		return err
 	}
+	etcdhooks.SecurePeerCalls(m.node.EtcdServer, m.creds.SecurePeers)
 	m.interposeParts()
 	m.answerPolls()
 	if err := m.alignMirrors(ctx); err != nil {
@@ -253,7 +255,7 @@ func (m *member) boot(ctx context.Context) error {
 	if err := m.disk.log.held.holdEarlier(m.dataDir(), logNow()); err != nil {
 		slog.Warn("the earlier log could not be held for the archive", "err", err)
 	}
-	m.node.start(m.disk.log.set)
+	m.node.start(m.disk.log.set, m.creds)
 	return m.node.settle(ctx)
 }
 

@@ -17,6 +17,7 @@ import (
 	"requorum/internal/node/member/leases"
 	"requorum/internal/node/member/logins"
 	"requorum/internal/node/mirrored"
+	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
 )
 
@@ -68,7 +69,7 @@ type raftPort struct {
 }
 
 // start starts etcd, with the port in its place.
-func (n *node) start(mirrors *mirrored.Set) {
+func (n *node) start(mirrors *mirrored.Set, creds *pki.Credentials) {
 	lessor := *etcdhooks.Lessor(n.EtcdServer)
 	n.kept.Store(n.Cfg.SnapshotCatchUpEntries)
 	etcdhooks.VetEntries(n.EtcdServer, func(r *pb.InternalRaftRequest) error {
@@ -102,6 +103,7 @@ func (n *node) start(mirrors *mirrored.Set) {
 		n.bound.Applied(r, n.sums.Backend(), lessor)
 	})
 	etcdhooks.DialPeersWith(n.EtcdServer, rpc.DialForRaft, rpc.DialForSnapshot)
+	etcdhooks.SecurePeers(n.EtcdServer, creds.SecurePeers)
 	n.linkPeers()
 	n.driveTicks()
 	n.port.doubts.prepare()

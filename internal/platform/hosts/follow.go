@@ -18,6 +18,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/durable"
 	"requorum/internal/platform/orchestrator"
+	"requorum/internal/wire/pki"
 )
 
 // In a storm the routes change all the time, and a gateway's disk is its clients' too.
@@ -26,13 +27,14 @@ const saveRoutesEvery, savesInARow = 10 * time.Second, 5
 // Follower gets a gateway its routes. It keeps the last on the site's disk, so that a gateway can
 // start while no operator answers.
 type Follower struct {
-	client    *http.Client
-	operators []string
-	bind      string
-	path      string
-	asking    int
-	hurried   chan struct{}
-	started   bool
+	client      *http.Client
+	operators   []string
+	bind        string
+	path        string
+	credentials pki.Dir
+	asking      int
+	hurried     chan struct{}
+	started     bool
 	// known are the last routes, by port. through is as in routesHeld, and zero asks for them all.
 	known   Routes
 	through int64
@@ -45,7 +47,7 @@ type Follower struct {
 func NewFollower(s Site, p Part, client *http.Client) *Follower {
 	return &Follower{
 		client: client, operators: p.Operators, bind: p.Gateway.Bind, path: filepath.Join(string(s), "routes.json"), asking: rand.N(len(p.Operators)),
-		saves: rate.NewLimiter(rate.Every(saveRoutesEvery), savesInARow), hurried: make(chan struct{}),
+		saves: rate.NewLimiter(rate.Every(saveRoutesEvery), savesInARow), hurried: make(chan struct{}), credentials: s.Credentials(),
 	}
 }
 
@@ -104,6 +106,9 @@ func (f *Follower) update(ctx context.Context) error {
 // ask returns the next routes, which have only their tag if that is the known one.
 func (f *Follower) ask(ctx context.Context, operator string, after int64) (next Routes, through int64, _ error) {
 	changes, err := getRouteChanges.Call(ctx, f.client, operator, routesHeld{f.known.Tag, after})
+	if err := f.credentials.Learn(changes.Trust); err != nil {
+		slog.Warn("can't note the rotation of the fleet's authority", "error", err)
+	}
 	next = Routes{changes.Tag, changes.Changed}
 	if err != nil || after == 0 || next.Tag == f.known.Tag {
 		return next, changes.Through, err

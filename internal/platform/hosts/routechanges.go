@@ -41,6 +41,8 @@ type routesHeld struct {
 type routeChanges struct {
 	routesHeld
 	Changed []Route `json:"changed,omitempty"`
+	// Trust is the authority's last rotation.
+	Trust pki.Trust `json:"trust,omitzero"`
 }
 
 // routeTable is the routes at one moment. It is never changed.
@@ -176,7 +178,7 @@ func (d *Driver) awaitRouteChanges(ctx context.Context, held routesHeld) (routeC
 		}
 		table = d.currentRoutes()
 	}
-	reply := routeChanges{routesHeld: routesHeld{table.Tag, table.through}}
+	reply := routeChanges{routesHeld: routesHeld{table.Tag, table.through}, Trust: d.Authority.Trust()}
 	for i := 0; i < len(table.versions) && table.Tag != held.Tag; i++ {
 		if table.versions[i] > held.Through {
 			reply.Changed = append(reply.Changed, table.Clusters[i])

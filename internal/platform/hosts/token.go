@@ -1,7 +1,6 @@
 package hosts
 
 import (
-	"bytes"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -79,7 +78,7 @@ func (t Token) enrol(ctx context.Context, e Enrolment, own pki.Dir) (none Enroll
 		return none, nil, fleet.Refuse(fleet.Invalid, "that is not a whole token, as `requorum token` prints one")
 	}
 	trusted, _ := os.ReadFile(own.CA()) // a new site has none
-	if trusted != nil && !bytes.Equal(trusted, parts.CA) {
+	if trusted != nil && pki.FleetIn(trusted) != pki.FleetIn(parts.CA) {
 		return none, nil, fleet.Refuse(fleet.Foreign, "the directory belongs to another fleet than the token does")
 	}
 	scratch, err := os.MkdirTemp("", "requorum-token")

@@ -58,6 +58,10 @@ func open(dir string, preferred ...pki.Role) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	return openAs(d, preferred...)
+}
+
+func openAs(d directory, preferred ...pki.Role) (*Client, error) {
 	operators, err := d.readOperators()
 	if err != nil {
 		return nil, err
@@ -85,6 +89,9 @@ func (c *Client) Identity() pki.Identity { return c.creds.Identity }
 
 // Fleet is the fleet that the credentials are for.
 func (c *Client) Fleet() fleet.ID { return c.creds.Fleet }
+
+// Trust is the last rotation of the fleet's authority that the client has heard of.
+func (c *Client) Trust() pki.Trust { return c.creds.Trust() }
 
 // AuthorityFile has the certificate of that fleet's authority.
 func (c *Client) AuthorityFile() string { return c.creds.Dir.CA() }
@@ -219,7 +226,8 @@ func (c *Client) ping(ctx context.Context) <-chan pong {
 			}
 			ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 			defer cancel()
-			_, err := api.Ping.Call(ctx, c.http, operator, rpc.None{})
+			trust, err := api.Ping.Call(ctx, c.http, operator, rpc.None{})
+			_ = c.creds.Dir.Learn(trust) // the directory may be read-only
 			if err == nil && !c.located.Load() {
 				unlearned := api.LearnMoves(ctx, c.http, operator, c.creds.Dir) // this operator will do without them
 				_ = c.relist()                                                  // the directory may be read-only

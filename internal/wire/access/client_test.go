@@ -35,7 +35,7 @@ func listen(t *testing.T) net.Listener {
 // operator answers pings, and whatever mount adds.
 func operator(t *testing.T, bed *admintest.Bed, mount func(*http.ServeMux)) string {
 	l, mux, creds := listen(t), http.NewServeMux(), bed.Credentials(pki.Operator, "op1")
-	api.Ping.Handle(mux, func(context.Context, rpc.None) (rpc.None, error) { return rpc.None{}, nil })
+	api.Ping.Handle(mux, func(context.Context, rpc.None) (pki.Trust, error) { return pki.Trust{}, nil })
 	api.DrawTicket.Handle(mux, func(context.Context, rpc.None) (fleet.Ticket, error) { return 1, nil })
 	mount(mux)
 	go func() { _ = rpc.Serve(t.Context(), l, creds, mux) }()

@@ -83,6 +83,14 @@ func Grant(dir, out, authorityDir string, id pki.Identity) (pki.Dir, error) {
 	if err != nil {
 		return "", err
 	}
+	for _, role := range []pki.Role{pki.Admin, pki.Provisioner, pki.Viewer} { // a spare copy of the authority may be from before a rotation
+		if trust := from.person(role).Trust(); err == nil {
+			err = authority.CatchUp(trust)
+		}
+	}
+	if err != nil {
+		return "", err
+	}
 	to, err := within(out)
 	if err != nil {
 		return "", err

@@ -1,13 +1,9 @@
 package access
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"os"
 	"time"
 
-	"requorum/internal/core/fleet"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -49,19 +45,4 @@ func (c *Client) relist() error {
 		return c.dir.writeOperators(c.operators, moves)
 	}
 	return nil
-}
-
-// CheckAuthority refuses a directory that does not hold the authority of the client's fleet.
-func (c *Client) CheckAuthority(dir pki.Dir) error {
-	given, err := os.ReadFile(dir.Cert())
-	if errors.Is(err, os.ErrNotExist) {
-		return fleet.Refuse(fleet.NotFound, "%s holds no certificate authority: name its directory with --authority. Each operator has a copy", dir)
-	} else if err != nil {
-		return err
-	}
-	trusted, err := os.ReadFile(c.creds.Dir.CA())
-	if err == nil && !bytes.Equal(bytes.TrimSpace(given), bytes.TrimSpace(trusted)) {
-		return fleet.Refuse(fleet.Foreign, "%s is the authority of another fleet", dir)
-	}
-	return err
 }

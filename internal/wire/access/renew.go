@@ -7,7 +7,7 @@ import (
 	"requorum/internal/wire/pki"
 )
 
-// Renew replaces the client's certificate if it is in the last third of its life.
+// Renew replaces the client's certificate if it is in the last third of its life, or a rotation asks for that.
 func (c *Client) Renew(ctx context.Context) error {
 	return c.creds.Dir.RenewIfDue(ctx, func(ctx context.Context, publicKey []byte) (pki.Signed, error) {
 		return Read(ctx, c, api.SignCertificate, api.SignRequest{PublicKey: publicKey})

@@ -12,8 +12,8 @@ import (
 
 // What any operator answers for people who may read.
 var (
-	// Ping finds a live operator. It reads nothing.
-	Ping = rpc.New[rpc.None, rpc.None]("admin/ping", pki.Admin, pki.Viewer)
+	// Ping finds a live operator. It reads nothing, and tells of the authority's last rotation.
+	Ping = rpc.New[rpc.None, pki.Trust]("admin/ping", pki.Admin, pki.Viewer)
 	// GetOverview needs no ledger quorum.
 	GetOverview = rpc.New[rpc.None, Overview]("admin/overview", pki.Admin, pki.Viewer)
 	// Assess takes a fresh look at a cluster, and changes nothing.

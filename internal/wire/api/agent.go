@@ -137,6 +137,8 @@ type LeaseGrant struct {
 	Copies map[fleet.VolumeID]fleet.RecordCopy `json:"copies,omitempty"`
 	// Agents has, for each of their clusters, the addresses of the agents to share floors with.
 	Agents map[fleet.ClusterUID][]string `json:"agents,omitempty"`
+	// Trust is the authority's last rotation.
+	Trust pki.Trust `json:"trust,omitzero"`
 	// Revoked is whom the agent and its members must turn away.
 	Revoked pki.Revoked      `json:"revoked,omitempty"`
 	Policy  fleet.PolicyCopy `json:"policy,omitzero"`

@@ -2,14 +2,15 @@ package pki
 
 import (
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/url"
+	"os"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -17,7 +18,6 @@ import (
 )
 
 const (
-	authorityLife = 20 * 365 * 24 * time.Hour
 	// DefaultLife is how long a certificate lasts.
 	DefaultLife = 90 * 24 * time.Hour
 	// backdate lets a machine whose clock is behind accept a new certificate.
@@ -34,7 +34,7 @@ const byParameter, untilParameter = "by", "until"
 type Authority struct {
 	// Life is how long the certificates that it signs last.
 	Life  time.Duration
-	pair  tls.Certificate
+	keys  *keys
 	dir   Dir
 	asker Identity
 	// until, unless zero, is when the holder must go back to whoever has the authority.
@@ -44,21 +44,16 @@ type Authority struct {
 	chain       []byte
 }
 
-// CreateAuthority makes a new authority in dir.
-func CreateAuthority(dir string) (*Authority, error) {
-	key, err := Dir(dir).newKey()
-	if err != nil {
+// CreateAuthority makes a new fleet's authority in dir, with a key of its own.
+func CreateAuthority(dir string) (*Authority, error) { return Intermediate{}.CreateAuthority(dir) }
+
+// CreateAuthority makes a new fleet's authority in dir.
+func (i Intermediate) CreateAuthority(dir string) (*Authority, error) {
+	first, err := i.issuerFor("")
+	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
 		return nil, err
 	}
-	self := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "Requorum " + rand.Text()}, IsCA: true, BasicConstraintsValid: true,
-		KeyUsage: x509.KeyUsageCertSign, NotBefore: time.Now().Add(-backdate), NotAfter: time.Now().Add(authorityLife),
-	}
-	der, err := x509.CreateCertificate(rand.Reader, self, self, key.Public(), key)
-	if err != nil {
-		return nil, err
-	}
-	if err := durable.WriteFile(Dir(dir).Cert(), certPEM(der), 0o644); err != nil {
+	if err := errors.Join(durable.WriteFile(Dir(dir).Key(), first.Key, 0o600), durable.WriteFile(Dir(dir).Cert(), first.Cert, 0o644)); err != nil {
 		return nil, err
 	}
 	return LoadAuthority(dir)
@@ -66,23 +61,45 @@ func CreateAuthority(dir string) (*Authority, error) {
 
 // LoadAuthority reads the authority in dir.
 func LoadAuthority(dir string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(Dir(dir).Cert(), Dir(dir).Key())
+	ring, err := Dir(dir).readKeyring()
 	if err != nil {
 		return nil, fmt.Errorf("certificate authority in %s: %w", dir, err)
 	}
-	return &Authority{Life: DefaultLife, pair: pair, dir: Dir(dir)}, nil
+	a := &Authority{Life: DefaultLife, keys: new(keys), dir: Dir(dir)}
+	a.keys.Store(ring)
+	return a, nil
 }
 
-// Ends is when the authority's own certificate does.
-func (a *Authority) Ends() time.Time { return a.pair.Leaf.NotAfter }
+// CopyAuthority gives the directory the authority that another has.
+func (d Dir) CopyAuthority(from Dir) error {
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	for _, file := range []func(Dir) string{Dir.Rotations, Dir.Key, Dir.Cert} {
+		text, err := os.ReadFile(file(from))
+		if errors.Is(err, os.ErrNotExist) && file(from) == from.Rotations() {
+			continue
+		} else if err == nil {
+			err = durable.WriteFile(file(d), text, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Ends is when the certificate of the servers' issuer does. For a company's intermediate, that is the one which the company gave.
+func (a *Authority) Ends() time.Time { return a.InForce()[0].Ends }
 
 // Fleet is the one that the authority is for.
-func (a *Authority) Fleet() fleet.ID { return fleetOf(a.pair.Leaf) }
+func (a *Authority) Fleet() fleet.ID { return fleetOf(a.keys.Load().issuers[0].Leaf) }
 
-// Signed is a certificate and its authority's, both as PEM.
+// Signed is a certificate and the anchors that its holder should trust, both as PEM.
 type Signed struct {
-	Cert []byte `json:"cert"`
-	CA   []byte `json:"ca"`
+	Cert  []byte `json:"cert"`
+	CA    []byte `json:"ca"`
+	Trust Trust  `json:"trust,omitzero"`
 }
 
 // Sign certifies a PKIX public key for an identity that serves on the given hosts, and logs that.
@@ -122,7 +139,11 @@ func (a *Authority) sign(log *slog.Logger, publicKey []byte, id Identity, hosts 
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		NotBefore:   time.Now().Add(-backdate), NotAfter: time.Now().Add(a.Life),
 	}
-	notes := leaf.URIs[0].Query()
+	ring, notes := a.keys.Load(), leaf.URIs[0].Query()
+	issuer := ring.signer(len(hosts) > 0)
+	if len(issuer.Leaf.URIs) > 0 {
+		notes.Set(fleetParameter, string(a.Fleet()))
+	}
 	if id.Role == Member && a.asker.Role == Agent {
 		notes.Set(byParameter, a.asker.String())
 	} else if id.Role == Tenant && a.asker.Role == Admin {
@@ -148,7 +169,7 @@ func (a *Authority) sign(log *slog.Logger, publicKey []byte, id Identity, hosts 
 			leaf.DNSNames = append(leaf.DNSNames, host)
 		}
 	}
-	der, err := x509.CreateCertificate(rand.Reader, leaf, a.pair.Leaf, public, a.pair.PrivateKey)
+	der, err := x509.CreateCertificate(rand.Reader, leaf, issuer.Leaf, public, issuer.PrivateKey)
 	if err == nil {
 		leaf, err = x509.ParseCertificate(der) // for its serial number
 	}
@@ -156,12 +177,21 @@ func (a *Authority) sign(log *slog.Logger, publicKey []byte, id Identity, hosts 
 		return Signed{}, err
 	}
 	a.note(log, leaf)
-	return Signed{Cert: append(certPEM(der), a.chain...), CA: certPEM(a.pair.Leaf.Raw)}, nil
+	text := append(certPEM(der), a.chain...)
+	if id.Role == Member || id.Role == Operator { // the servers that programs outside the fleet dial
+		for _, link := range issuer.Certificate[1:] {
+			text = append(text, certPEM(link)...)
+		}
+	}
+	return Signed{Cert: text, CA: ring.anchors(), Trust: ring.trust()}, nil
 }
 
 // Issue writes credentials for an identity into dir, and a line in the IssuedLog.
 func (a *Authority) Issue(dir Dir, id Identity, hosts ...string) error {
-	public, err := dir.PublicKey()
+	if err := dir.Learn(a.Trust()); err != nil {
+		return err
+	}
+	public, err := dir.keyToCertify()
 	if err != nil {
 		return err
 	}

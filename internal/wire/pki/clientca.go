@@ -89,7 +89,7 @@ func (c *Credentials) WithClientAuthorities(fleets *tls.Config, own ClientAuthor
 			if !own.Issued(s.VerifiedChains) {
 				return fmt.Errorf("the certificate of %.80q is from no authority in the cluster's clientCA", leaf.Subject)
 			}
-			return c.Server().VerifyConnection(s)
+			return c.unrevoked(s)
 		}
 		// The chains so far may lead through the tenant's authorities, so they say nothing of who issued it.
 		if s.VerifiedChains, err = leaf.Verify(x509.VerifyOptions{Roots: fleets.ClientCAs, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -18,15 +19,37 @@ import (
 // expelEvery is how long a connection may outlast its certificate.
 const expelEvery = time.Second
 
+// LeaveWithin is the time over which the parts close the connections that an old authority's certificates opened.
+// Closed all at once, they would look like the death of every machine.
+const LeaveWithin = 10 * time.Second
+
 // Expel closes each open connection whose client's certificate has run out or been revoked, until ctx
 // ends. TLS judges a certificate only in the handshake. A holder that has renewed its own dials again.
 func (c *Credentials) Expel(ctx context.Context, open connections) {
 	c.shutOut.ports.Store(&open, nil)
 	defer c.shutOut.ports.Delete(&open)
+	var leaving map[net.Conn]bool
 	for beat.Next(ctx, expelEvery) {
+		leaving = c.Trust().leave(open, leaving)
 		_ = c.readRevoked() // while it can't be read, handshakes fail and say why
 		c.expel(open)
 	}
+}
+
+// leave closes each old connection of another part at a moment of its own. It takes and returns those that have been given one.
+func (t Trust) leave(open connections, before map[net.Conn]bool) map[net.Conn]bool {
+	if t.Stage != Leaving {
+		return nil
+	}
+	leaving := map[net.Conn]bool{}
+	for conn, cert := range open {
+		if id, _ := IdentityOf(cert); id.Role.Among(Operator, Agent, Member, Platform) && t.IsOld(cert) {
+			if leaving[conn] = true; !before[conn] {
+				time.AfterFunc(rand.N(LeaveWithin), func() { _ = conn.Close() }) // it may be closed already
+			}
+		}
+	}
+	return leaving
 }
 
 // connections are a port's, each with its client's certificate.
@@ -49,7 +72,7 @@ func (c *Credentials) expel(open connections) {
 // Listen serves TLS for net/http on a listener, and expels its clients until ctx ends. The
 // configuration is Server's, or stricter.
 func (c *Credentials) Listen(ctx context.Context, l net.Listener, config *tls.Config) net.Listener {
-	secure := &listener{Listener: l, config: config, revoked: c.Revoked}
+	secure := &listener{Listener: l, config: config, of: c}
 	go c.Expel(ctx, func(yield func(net.Conn, *x509.Certificate) bool) {
 		secure.open.Range(func(conn, cert any) bool { return yield(conn.(net.Conn), cert.(*x509.Certificate)) })
 	})
@@ -58,8 +81,8 @@ func (c *Credentials) Listen(ctx context.Context, l net.Listener, config *tls.Co
 
 type listener struct {
 	net.Listener
-	config  *tls.Config
-	revoked func() Revoked
+	config *tls.Config
+	of     *Credentials
 	// open has the certificate of each connection that has shown one.
 	open sync.Map
 }
@@ -70,11 +93,11 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	conn, config := &accepted{Conn: raw, by: l}, l.config.Clone()
-	config.NextProtos = []string{"h2", "http/1.1"}
+	config.NextProtos, config.ClientCAs = []string{"h2", "http/1.1"}, l.of.trusted().callers
 	config.VerifyConnection = func(s tls.ConnectionState) error {
 		l.open.Store(conn, s.PeerCertificates[0])
 		err := l.config.VerifyConnection(s)
-		if l.revoked().Check(s.PeerCertificates[0]) != nil {
+		if l.of.Revoked().Check(s.PeerCertificates[0]) != nil {
 			l.open.Delete(conn) // it gets nothing but a refusal, and must be able to read that
 		}
 		return err

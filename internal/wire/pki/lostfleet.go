@@ -31,21 +31,31 @@ func (a *Authority) Vouch(heir []byte) (none fleet.LostFleet, _ error) {
 	cert, err := x509.ParseCertificate(block.Bytes)
 	if err != nil {
 		return none, err
-	} else if cert.Equal(a.pair.Leaf) {
+	} else if fleetOf(cert) == a.Fleet() {
 		return none, fleet.Refuse(fleet.Invalid, "%s is this fleet's own authority, and not the lost one's", a.dir)
 	}
-	cert.SerialNumber, cert.NotAfter = nil, time.Now().Add(a.Life)
-	voucher, err := x509.CreateCertificate(rand.Reader, cert, a.pair.Leaf, cert.PublicKey, a.pair.PrivateKey)
-	return fleet.LostFleet{Authority: a.pair.Leaf.Raw, Voucher: voucher}, err
+	issuer := a.keys.Load().signer(false)
+	cert.SerialNumber, cert.SignatureAlgorithm, cert.AuthorityKeyId = nil, x509.UnknownSignatureAlgorithm, issuer.Leaf.SubjectKeyId
+	cert.NotAfter = time.Now().Add(a.Life)
+	voucher, err := x509.CreateCertificate(rand.Reader, cert, issuer.Leaf, cert.PublicKey, issuer.PrivateKey)
+	return fleet.LostFleet{Authority: issuer.Leaf.Raw, Voucher: voucher}, err
 }
 
 // Succeeds returns the ID of a lost fleet, if that vouches for this authority now.
 func (a *Authority) Succeeds(lost fleet.LostFleet) (fleet.ID, error) {
-	voucher, _, err := parseLost(lost.Voucher, lost.Authority)
+	voucher, authority, err := parseLost(lost.Voucher, lost.Authority)
 	if err != nil {
 		return "", err
 	}
-	return fleetOf(voucher), cmp.Or(a.pair.Leaf.CheckSignatureFrom(voucher), stillVouches(voucher))
+	if !slices.ContainsFunc(a.keys.Load().issuers, func(own tls.Certificate) bool { return own.Leaf.CheckSignatureFrom(voucher) == nil }) {
+		return "", errors.New("it vouches for another")
+	}
+	return fleetOf(authority), stillVouches(voucher)
+}
+
+// Retired reports whether a lost fleet's own list shows that it had retired the authority which now vouches in its name.
+func (r Revoked) Retired(lost fleet.LostFleet) bool {
+	return r.Has(Trust{Old: lost.Authority}.Retirement().String())
 }
 
 func parseLost(voucherDER, authorityDER []byte) (voucher, authority *x509.Certificate, _ error) {
@@ -74,9 +84,21 @@ func signedPartOf(lost fleet.LostFleet) []byte {
 	return fmt.Appendf(nil, "requorum succeeds %x by %x", lost.Authority, lost.Voucher)
 }
 
+func schemeOf(anchor *x509.Certificate) (x509.SignatureAlgorithm, crypto.Hash) {
+	switch anchor.PublicKeyAlgorithm {
+	case x509.RSA:
+		return x509.SHA256WithRSA, crypto.SHA256
+	case x509.Ed25519:
+		return x509.PureEd25519, 0
+	}
+	return x509.ECDSAWithSHA256, crypto.SHA256
+}
+
 // Keep returns a text from which Recall gets a lost fleet back. It may lie where others can write.
 func (a *Authority) Keep(lost fleet.LostFleet) ([]byte, error) {
-	signature, err := crypto.SignMessage(a.pair.PrivateKey.(crypto.Signer), rand.Reader, signedPartOf(lost), crypto.SHA256)
+	issuer := a.keys.Load().signer(false)
+	_, hash := schemeOf(issuer.Leaf)
+	signature, err := crypto.SignMessage(issuer.PrivateKey.(crypto.Signer), rand.Reader, signedPartOf(lost), hash)
 	if err != nil {
 		return nil, err
 	}
@@ -88,10 +110,13 @@ func (a *Authority) Recall(text []byte) (none fleet.LostFleet, _ error) {
 	var kept keptLost
 	if err := json.Unmarshal(text, &kept); err != nil {
 		return none, err
-	} else if err := a.pair.Leaf.CheckSignature(x509.ECDSAWithSHA256, signedPartOf(kept.LostFleet), kept.Signature); err != nil {
-		return none, err
 	}
-	return kept.LostFleet, nil
+	for _, issuer := range a.keys.Load().inForce() {
+		if algorithm, _ := schemeOf(issuer.Leaf); issuer.Leaf.CheckSignature(algorithm, signedPartOf(kept.LostFleet), kept.Signature) == nil {
+			return kept.LostFleet, nil
+		}
+	}
+	return none, errors.New("no authority that is in force has signed it")
 }
 
 // After returns the authority for the members of a cluster that had another UID in a lost fleet. Either may be zero.
@@ -109,7 +134,7 @@ func (a *Authority) After(lost *fleet.LostFleet, uid fleet.ClusterUID) *Authorit
 // AdmitFormerClients widens the configuration of a member's client port, if its cluster was restored from a lost fleet.
 func (c *Credentials) AdmitFormerClients(config *tls.Config, name fleet.ClusterName) {
 	pair, err := c.pair()
-	if err != nil || len(pair.Certificate) != 3 {
+	if err != nil || len(pair.Certificate) < 3 || !pair.Leaf.URIs[0].Query().Has(predecessorParameter) {
 		return
 	}
 	voucher, lost, err := parseLost(pair.Certificate[1], pair.Certificate[2])
@@ -120,12 +145,14 @@ func (c *Credentials) AdmitFormerClients(config *tls.Config, name fleet.ClusterN
 	config.ClientCAs = config.ClientCAs.Clone()
 	config.ClientCAs.AddCert(lost)
 	config.VerifyConnection = func(s tls.ConnectionState) error {
-		if slices.ContainsFunc(s.VerifiedChains, func(chain []*x509.Certificate) bool { return !chain[len(chain)-1].Equal(lost) }) {
+		if fleetOf(s.PeerCertificates[0]) == c.Fleet {
 			return verifyOwn(s)
+		} else if !slices.ContainsFunc(s.VerifiedChains, func(chain []*x509.Certificate) bool { return len(chain) == 2 && chain[1].Equal(lost) }) {
+			return errors.New("the certificate was issued neither by this fleet nor by the lost one")
 		}
 		if id, _ := IdentityOf(s.PeerCertificates[0]); id.As("") != former {
 			return fmt.Errorf("the lost fleet's certificate of %s does not open %s", id, name)
 		}
-		return cmp.Or(stillVouches(voucher), c.Server().VerifyConnection(s))
+		return cmp.Or(stillVouches(voucher), c.unrevoked(s))
 	}
 }

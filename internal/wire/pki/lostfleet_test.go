@@ -11,7 +11,7 @@ func TestOnlyALostFleetThatThisOneKeptIsRecalled(t *testing.T) {
 	require.NoError(t, err)
 	other, err := CreateAuthority(t.TempDir())
 	require.NoError(t, err)
-	lost, err := other.Vouch(certPEM(own.pair.Leaf.Raw))
+	lost, err := other.Vouch(own.Anchors())
 	require.NoError(t, err)
 	for keeper, accepted := range map[*Authority]bool{own: true, other: false} {
 		text, err := keeper.Keep(lost)

@@ -15,12 +15,14 @@ import (
 const (
 	// Renewal is looked at again within these bounds, so that a failure is retried.
 	minRenewalWait, maxRenewalWait = 250 * time.Millisecond, time.Hour
-	// The wall clock is read this often during such a wait, which a step of as much ends.
+	// The wall clock and the directory's Trust are read this often during such a wait, which a step of either ends.
 	clockCheck = 10 * time.Second
 	// renewalTries is about how many attempts fit in the time that a certificate has left.
 	renewalTries = 16
 	// expiredRetry is the wait once a certificate has run out, when only a person can replace it.
 	expiredRetry = 10 * time.Second
+	// rotationRetry is the wait while a rotation wants the certificate replaced.
+	rotationRetry = 2 * time.Second
 )
 
 // Signer gets a PKIX public key certified.
@@ -28,11 +30,15 @@ type Signer func(ctx context.Context, publicKey []byte) (Signed, error)
 
 // Deadlines returns when the directory's certificate is two thirds through its life, and when it
 // expires. Both are zero if there is no usable certificate. One that is not yet valid is not usable:
-// a wrong clock signed it, and nobody would accept it until its time came.
+// a wrong clock signed it, and nobody would accept it until its time came. Nor is one of a retired authority.
+// The first alone is zero if a rotation wants the certificate replaced.
 func (d Dir) Deadlines() (renew, expiry time.Time) {
-	pair, err := tls.LoadX509KeyPair(d.Cert(), d.Key())
-	if err != nil || time.Now().Before(pair.Leaf.NotBefore) {
+	pair, err := d.readPair()
+	switch trust := d.Trust(); {
+	case err != nil || time.Now().Before(pair.Leaf.NotBefore) || trust.refuses(pair.Leaf):
 		return renew, expiry
+	case trust.Replaces(pair.Leaf):
+		return renew, pair.Leaf.NotAfter
 	}
 	return RenewalOf(pair.Leaf), pair.Leaf.NotAfter
 }
@@ -49,18 +55,21 @@ func (d Dir) UntilRenewal() time.Duration {
 	wait := time.Until(renew)
 	if left := time.Until(expiry); left <= 0 {
 		wait = expiredRetry
+	} else if renew.IsZero() {
+		wait = rotationRetry
 	} else if wait <= 0 {
 		wait = left / renewalTries
 	}
 	return min(max(wait, minRenewalWait), maxRenewalWait)
 }
 
-// AwaitRenewal waits for UntilRenewal, or until the wall clock is stepped. It reports false if ctx ended.
+// AwaitRenewal waits for UntilRenewal, or until the wall clock is stepped or a rotation moves on. It reports false if ctx ended.
 func (d Dir) AwaitRenewal(ctx context.Context) bool {
+	trust := d.Trust()
 	for began, wait := time.Now(), d.UntilRenewal(); ; {
 		now := time.Now()
 		passed := now.Sub(began)
-		if byWall := now.Round(0).Sub(began); passed >= wait || (byWall-passed).Abs() >= clockCheck {
+		if byWall := now.Round(0).Sub(began); passed >= wait || (byWall-passed).Abs() >= clockCheck || d.Trust().After(trust) {
 			return true
 		}
 		select {
@@ -97,7 +106,7 @@ func (s Signed) Current() error {
 
 // Renew gets a new certificate for the directory's key. Connections made afterwards use it.
 func (d Dir) Renew(ctx context.Context, sign Signer) error {
-	public, err := d.PublicKey()
+	public, err := d.keyToCertify()
 	if err != nil {
 		return err
 	}
@@ -118,7 +127,7 @@ func (d Dir) Renew(ctx context.Context, sign Signer) error {
 	return d.Install(signed)
 }
 
-// RenewIfDue renews the certificate if it is two thirds through its life.
+// RenewIfDue renews the certificate if it is two thirds through its life, or a rotation wants it replaced.
 func (d Dir) RenewIfDue(ctx context.Context, sign Signer) error {
 	if renew, _ := d.Deadlines(); time.Now().Before(renew) {
 		return nil

@@ -51,13 +51,16 @@ func (r Revoked) With(more Revoked) Revoked {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(r, more))))
 }
 
-// Check refuses a verified certificate if its holder is revoked, or its key, or all that were fetched as it was.
+// Check refuses a verified certificate if its holder is revoked, or its key, all that were fetched as it was, or its authority.
 func (r Revoked) Check(cert *x509.Certificate) error {
 	if len(r) == 0 {
 		return nil
 	}
 	names := []string{KeyOf(cert.RawSubjectPublicKeyInfo).String()} // a tenant's own certificate has no other
 	if id, err := IdentityOf(cert); err == nil {
+		if r.Has(authorityKey(fleetOf(cert), cert.AuthorityKeyId).String()) {
+			return fleet.Refuse(fleet.Denied, "%s", retired(id))
+		}
 		names = []string{id.String(), names[0], cert.URIs[0].Query().Get(byParameter)}
 	}
 	for _, name := range names {

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/rand"
@@ -70,7 +71,8 @@ func (c *Credentials) certified(der []byte) (*x509.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
+	chains, err := cert.Verify(x509.VerifyOptions{Roots: c.trusted().callers, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	if err := cmp.Or(err, c.checkIssuer(chains)); err != nil {
 		return nil, err
 	}
 	id, err := IdentityOf(cert)

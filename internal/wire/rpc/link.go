@@ -21,17 +21,15 @@ const linkProtocol = "requorum-link"
 
 // NewLinkClient returns a client for Link, to servers of one role.
 func NewLinkClient(creds *pki.Credentials, server pki.Role) *http.Client {
-	return &http.Client{Transport: &http.Transport{
+	return &http.Client{Transport: creds.Secure(&http.Transport{
 		TLSClientConfig: creds.Client(server), DialContext: dialler(creds, server),
 		TLSHandshakeTimeout: LineSilence, IdleConnTimeout: idleTimeout, MaxIdleConnsPerHost: 1,
-	}}
+	})}
 }
 
 // Patient returns a copy of a client from NewLinkClient that waits so long for a handshake.
 func Patient(links *http.Client, handshake time.Duration) *http.Client {
-	transport := links.Transport.(*http.Transport).Clone()
-	transport.TLSHandshakeTimeout = handshake
-	return &http.Client{Transport: transport}
+	return &http.Client{Transport: pki.Patient(links.Transport.(*http.Transport), handshake)}
 }
 
 // Link makes the call with a client from NewLinkClient, and returns its connection, for a method served

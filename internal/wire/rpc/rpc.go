@@ -86,11 +86,11 @@ func (m Method[Req, Reply]) Harmless() Method[Req, Reply] {
 
 // NewClient returns a client for servers of one role.
 func NewClient(creds *pki.Credentials, server pki.Role) *http.Client {
-	return &http.Client{Transport: &http.Transport{
+	return &http.Client{Transport: creds.Secure(&http.Transport{
 		TLSClientConfig: creds.Client(server), ForceAttemptHTTP2: true, MaxConnsPerHost: 1,
 		DialContext: dialler(creds, server), TLSHandshakeTimeout: dialTimeout,
 		IdleConnTimeout: idleTimeout, HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
-	}}
+	})}
 }
 
 // Call makes the call at host:port. A handler's *fleet.Refusal comes back as one.

@@ -71,7 +71,7 @@ func (p *Panel) Judge(readings map[fleet.MachineID]Reading, now time.Time) {
 		}
 		_, answers := readings[id]
 		switch calm := now.Sub(c.last); {
-		case !answers || calm > c.hold+longestHold:
+		case !answers && calm > wellAfter, calm > c.hold+longestHold: // a shorter silence may be part of its trouble
 			delete(p.cases, id)
 			continue
 		case !c.slow && c.total >= slowAfter && room <= 0:

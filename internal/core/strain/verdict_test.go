@@ -135,3 +135,15 @@ func TestAMachineThatHasLongBeenCalmGivesItsPlaceToOneThatIsSlow(t *testing.T) {
 	require.Equal(t, []int{0, 1, 2}, b.run(wellAfter-time.Second, well, well, well, slowDisk), "the budget is spent")
 	require.Equal(t, []int{1, 2, 3}, b.run(2*time.Second, well, well, well, slowDisk))
 }
+
+func TestAVerdictOutlastsAShortSilence(t *testing.T) {
+	b := newBench()
+	b.run(slowAfter, starved)
+	silentFor := func(d time.Duration) bool {
+		b.now = b.now.Add(d)
+		b.Judge(map[fleet.MachineID]Reading{"1": well, "2": well}, b.now)
+		return b.Of("0").Slow
+	}
+	require.True(t, silentFor(2*time.Second), "the most starved machines fall silent now and then")
+	require.False(t, silentFor(wellAfter))
+}

@@ -75,9 +75,9 @@ func (s *Server) awaitArchive(ctx context.Context, req message.RestoreRequest) b
 			return false
 		}
 		stored, err := s.listEras(ctx, req.ClusterRef)
-		if err != nil {
+		if err != nil || len(stored.Eras) == 0 { // such a store is not just behind
 			return false
-		} else if n := len(stored.Eras); n > 0 && stored.Eras[n-1].To.Revision >= req.To.Revision {
+		} else if stored.Eras[len(stored.Eras)-1].To.Revision >= req.To.Revision {
 			return true
 		}
 		time.Sleep(time.Second)

@@ -99,6 +99,8 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [The storm at real sizes, and the full fleet](decisions/the-real-sizes.md). `storm-real` and `harborline`, every run.
 - [Where the time goes in release 0.1](decisions/where-the-time-goes-in-0.1.md). The full fleet and real sizes, phase by phase, beside the hardware's limit.
 - [Where the time goes with wills](decisions/where-the-time-goes-with-wills.md). A run of the full fleet on starved VMs that was not valid, its phases, and what stands in the way.
+- [From a verdict to wills in effect](decisions/from-verdict-to-will.md). A split vote in the ledger, pieces that waited for each other, and racks that looked like deafness.
+- [An heir's certificate](decisions/an-heirs-certificate.md). How a generation that no operator recorded keeps its evidence.
 - [The full fleet again](decisions/the-full-fleet-again.md). What clients waited for, and how many members one host carries.
 - [A copy must not own the disk](decisions/pacing-repairs.md). Sharing a disk between a copy and tenants' writes.
 - [Filling joiners before they join](decisions/filling-joiners.md). Who is copied first, and from where.

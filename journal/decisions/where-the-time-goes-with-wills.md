@@ -111,6 +111,6 @@ The first rehearsal had failed the same check, with 3 of 34 clusters. Its hosts 
 1. We infer that a cluster with a bare majority is recovered when one of its voters is silent for about a second. On such hosts, that makes a run invalid.
 2. About half of the machines counted as slow at once, and mirrors and standbys kept moving as that set changed.
 3. A will is kept by an heir whose machine is starved.
-4. The verdict's write costs 184 ms at this size. A will would have to be in effect by about 0.2 s to meet 0.4 s.
+4. The verdict's write costs 184 ms at this size. A will would have to be in effect by about 0.2 s to meet 0.4 s. [Three causes have been removed since](from-verdict-to-will.md).
 
 `harborline` still needs a valid run with wills. Measure the hosts' withheld time before loading the fleet, and allow for a repair that takes over five minutes.

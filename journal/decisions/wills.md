@@ -123,7 +123,7 @@ With that check mended, and before verdicts were stored in the ledger, 16,000 se
 
 - A false verdict that meets an heir whose agent has restarted costs a generation, since the new agent can't vouch that the old one did nothing.
 - After a rebuild of the ledger, a cluster gets no will until its next recovery.
-- A generation that was settled by a contest has no certificate. The record lists it, and `audit` names it as not checked. That is less than release 0.1 promised. To mend it, the heir would write its certificate to its volume and its standbys beside the carry, and a contest would record any copy that it finds.
+- A generation that was settled by a contest had no certificate at first, which was less than release 0.1 promised. [Its logs now keep that](an-heirs-certificate.md).
 - If a standby or the old mirror's keeper fails just before the zone, the heir waits 2 s and the will is contested. The cluster then takes about 3 s, where an operator would have opened on one new mirror.
 - A keeper that loses a standby with its disk is found out only at the cluster's next look.
 - An override of a cluster that is held for its heir gives way if the heir's volume returns. Once it has been decided, a standby's return does not stop it. That standby is kept.
@@ -131,8 +131,8 @@ With that check mended, and before verdicts were stored in the ledger, 16,000 se
 ## What remains
 
 1. **A verdict that releases a dead keeper's mirror,** which is the other half of the model's rule 24. On two zones, each cluster that keeps its majority and loses its keeper still takes a look and a write of its own. It is not a small addition to `After`. Today a release is given only after a look has shown the member running, or after rule 12's wait, and then any process may take it. A verdict has no look, so its release must name one process. If that process has ended, nobody knows whether it took the release, the keeper no longer answers its successor, and the mirror can't show that the volume went back. That needs a new state of a mirror, and the model's last weakened rule, before any product code.
-2. **The word by rack.** An operator makes one call of about 3 KB for each heir, and reads an answer with a certificate. The signed word could name each rack's wills instead, if their heirs held that version of the record and the floors came from the agents.
+2. **The word by rack.** An operator makes one call of about 3 KB for each heir, and reads an answer with a certificate. The signed word could name each rack's wills instead, if their heirs held that version of the record and the floors came from the agents. [It would gain little](from-verdict-to-will.md#what-was-not-built).
 3. **A verdict on the early word.** A zone is in doubt 57 ms before it is down. A verdict written then would take the ledger and the words off the path altogether, since an heir waits for its alarm. We left it out because one operator's doubt, with no majority behind it, would then cost every exposed cluster its will for a second or two.
 4. **`Expect` and `reconcile/ahead.go` stay.** We had meant to delete them. But the operators still take each step for a lone voter, in the middle of a repair, after a rebuild of the ledger and until an upgrade is finished. The look that reads no ledger also serves the releases of the first item.
-5. **`tenfold`.** Give the making of standbys a queue, and count a draft's 5 s from its turn. Then profile the start and the storm.
-6. **A shorter wait.** We have not measured what a needless recovery by will costs clients, nor `suspectAfter: 60ms`. The default stays at 150 ms.
+5. **`tenfold` has still not started.** The making of standbys now has a queue of 64 calls for each operator, and a draft's 5 s count from its turn. That rests on the guess above, and was not measured. Two tries with 12,000 and 16,000 clusters had eight cores that other work was using, and there the model's own handshakes timed out before any will was due. Run `scripts/tenfold` on a quiet host, and profile the start if it is still slow. An early look now ends when the will takes effect, which should remove the last second of recording. That was not timed either.
+6. **A shorter wait gains little.** [The manual](../../docs/reference/performance.md#a-zone-that-stalls) has what stalls of 30 to 500 ms cost. A needless recovery by will is quicker than a stall of 500 ms, and about as slow as one of 200 to 300. It is not cheaper, since it leaves 3 to 15 writes of six clusters unknown where waiting leaves none. With `suspectAfter: 60ms` the verdict came after 59 and 67 ms, but the first alarm only after 108 and 103, since a member must have missed a heartbeat of 100 ms. The first heir served about 40 ms sooner than by default. So the default stays at 150 ms, and the next step would be the members' own wait. None of this was measured at full size. The drill's own `pause` and `resume` took 70 to 250 ms longer than asked on that host, so we sent the signals ourselves.

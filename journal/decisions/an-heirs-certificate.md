@@ -24,7 +24,7 @@ The planner does not judge it again, and no safety rule uses it. The contest sti
 
 If a person overrides a cluster while the heir's volume and both standbys are out of reach, the certificate is missing together with that generation's writes. It is stored if one of them is read later. Release 0.1 would have had it in the ledger. Only a write before the gate opens could close that.
 
-A contest dates the heir's opening from when it found it. So `report` counts the time in which such an heir served as down, and counts no time twice.
+Nobody knows when such an heir stopped serving. `report` ends the first outage when the heir decided, and begins the second there, so the time in which it served counts as down. At first the opening was dated from the contest, which gave nearly all of both outages to the first.
 
 ## Checks
 

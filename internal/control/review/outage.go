@@ -57,7 +57,7 @@ func Outages(h api.History) []Outage {
 			undated := c.DownSince.IsZero() && c.Override != nil && !c.Override.Restore
 			o.DownAt, o.StartUnknown = cmp.Or(c.DownSince, c.At), c.StartUnknown || undated
 		}
-		// A contest dates the heir's opening only when it finds that, and the next outage may have begun earlier. No time counts twice.
+		// After a contest, the next outage has the date of the one that the heir ended. No time counts twice.
 		if n := len(outages); n > 1 && o.DownAt.Before(outages[n-2].UpAt) && afterHeir {
 			o.DownAt = outages[n-2].UpAt
 		}

@@ -223,10 +223,23 @@ func (p *planner) claimCertificate() *fleet.Certificate {
 		at := slices.IndexFunc(found, func(c *fleet.Certificate) bool { return c != nil && c.Generation == g && c.Case.UID == p.next.UID })
 		if at >= 0 && !p.next.Lapsed.Has(g) {
 			p.next.Contested = slices.Concat(p.next.Contested[:i], p.next.Contested[i+1:])
+			p.next.Openings = redated(p.next.Openings, found[at])
 			return found[at]
 		}
 	}
 	return nil
+}
+
+// redated moves the opening that a contest noted back to when the heir decided, which is at most a moment before it served.
+// As in openedAt, a time by the heir's clock that can't be right is not believed.
+func redated(openings []fleet.OpenedAt, heirs *fleet.Certificate) []fleet.OpenedAt {
+	openings = slices.Clone(openings)
+	for i, o := range openings {
+		if o.Generation == heirs.Generation && heirs.At.After(heirs.DownSince) && heirs.At.Before(o.At) {
+			openings[i].At = heirs.At
+		}
+	}
+	return openings
 }
 
 func holdForHeir(e evidence.Estate) *fleet.Hold {

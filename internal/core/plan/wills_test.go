@@ -109,3 +109,19 @@ func TestAWillStandsAllThroughAMirrorsMove(t *testing.T) {
 	s.settleMirrors()
 	require.Nil(t, s.Cluster.Will, "it would cover nothing")
 }
+
+func TestACertificateThatIsFoundInALogDatesItsOpening(t *testing.T) {
+	down := time.Unix(1000, 0)
+	contested := down.Add(time.Minute)
+	decidedAt := func(at time.Time) time.Time {
+		heirs := &fleet.Certificate{Generation: 2, DownSince: down, At: at}
+		p := &planner{Observation: Observation{Mirrors: map[fleet.MirrorID]fleet.MirrorTestimony{"standby": {Certificate: heirs}}}}
+		p.next.Contested, p.next.Openings = []fleet.Generation{2}, []fleet.OpenedAt{{Generation: 2, At: contested}}
+		require.Same(t, heirs, p.claimCertificate())
+		require.Empty(t, p.next.Contested)
+		return p.next.Openings[0].At
+	}
+	require.Equal(t, down.Add(time.Second), decidedAt(down.Add(time.Second)))
+	require.Equal(t, contested, decidedAt(down.Add(-time.Hour)), "its clock is behind")
+	require.Equal(t, contested, decidedAt(down.Add(time.Hour)), "its clock is ahead")
+}

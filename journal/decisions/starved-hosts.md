@@ -75,4 +75,25 @@ If a keeper dies, its mirror can be released before the successor is in force. T
 
 A will is now made again as soon as its heir's machine is slow and another survivor's is not. That was too dear while half of the machines were slow. A cluster of three has one survivor, so only its second voter can help it, and that already goes before every other repair.
 
-The order of repairs was right: a second copy, then a bare majority, then the rest. But a bare majority first waited 30 s or more for its zone to return, on the ground that mirrors give it the cover of a third voter. They don't give it the speed of one. So a cluster whose writes need a slow machine no longer waits, and goes before the other bare majorities. These two changes have only pure tests, and their gain is not measured.
+The order of repairs was right: a second copy, then a bare majority, then the rest. But a bare majority first waited 30 s or more for its zone to return, on the ground that mirrors give it the cover of a third voter. They don't give it the speed of one. So a cluster whose writes need a slow machine no longer waits, and goes before the other bare majorities. The change of heir has only a pure test, and its gain is not measured.
+
+## On a small real fleet
+
+Sixteen clusters ran on 18 simulated machines and eight cores of a crowded host, with a scheduler of one call a second. A zone died, and six clusters lost their quorum. Two machines were then stopped for 40% of the time, for up to 1.2 s at once, one after the other. A third was stopped for 60% of the time, for up to 0.3 s. Each build ran once, with the same seed. The later one also had other changes of that hour.
+
+| | before | after, f59cbf14 |
+| --- | --- | --- |
+| Needless recoveries | 7, so the run failed | 0 |
+| Acknowledged writes that were lost | 0 | 0 |
+| The longest wait in all of a cluster that lost quorum, s | 4.5 | 4.5 |
+| The same for one that kept it, s | 8.8 | **16.2** |
+
+**The needless recoveries had an upside.** They took clusters off the starved voter. A bare majority now waits through each of its stops until it has a third voter. Two such clusters had their dead voter's volume detached 16 and 18 s after the fault, and the others after 34 s or more. So this change makes runs valid, and does not by itself bring the later waits down. To leave a voter that is known to be slow, on purpose and by a hot recovery, is the option that is left. We have not built it.
+
+That run showed one more fault. A machine that was silent for a moment lost its verdict, so the most starved machine was slow for only 4 s at a time. A verdict now outlasts a silence of 30 s.
+
+A lone voter's real death took 2.6, 3.4 and 3.4 s, and 2.6 s in one run before the change, all at a load of over 200 on 32 cores. On a quiet host it had taken 1.7 to 2.2 s, and we expect about 0.8 s more there. The deaths of one machine, a keeper, most of a zone and a whole zone took as long as before, and so did a slow disk, in one run of each build.
+
+## A verdict that fed itself
+
+After an agent's restart, two operators once called its machine lost four times a second for 49 s. Its reports arrived, and its beats did not, so each gap between two reports was a new silence. We infer that the beats stayed away because their link is reopened only while the machine is heard, on a timer with the reports' own period. A machine whose reports have outlasted its beats is now no longer watched.

@@ -22,6 +22,7 @@ var unmodelled = map[string][]string{
 	"nobody is revoked":                                 {"TellRevoked"},
 	"it needs data, or a backup store":                  {"CompareLog", "Feed", "FillArchive", "ListRestoredRows", "PackVolume", "ReadOldCommit", "Reconstruct", "SalvageVolume", "ShowOldWrites", "Stop", "StoreBridge", "StoreSealed", "StoreWholeBridge", "TakeBackup"},
 	"no modelled cluster is deleted":                    {"NoteDeletion", "NoteDeletionOrder"},
+	"no modelled fleet rotates its authority":           {"TellTrust"},
 	"no modelled member hangs, and no volume goes back": {"LastPromise", "Restart"},
 }
 

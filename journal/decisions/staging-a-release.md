@@ -47,4 +47,8 @@ A fleet of 6 machines and 5 clusters on network namespaces, on 8 cores of a busy
 
 Of 43,607 acknowledged writes none was lost. While all were moving, 36 requests to one cluster failed within 4 s, around a change of its leader. Package tests were running on the same cores, and the cause was not traced.
 
+On a Kubernetes of seven nodes, one `helm upgrade` replaced every pod during a rollout. Only the canary came up on the new image's program, and the undo took it back. None of 9,154 requests failed, which includes a cluster's move into a new pool. On hosts, a rebuild from three empty ledgers gave the rollout back, paused, and restarted no held member.
+
+That last run found a fault. When the release was given up and the last program was installed again, every held member was restarted at `rollout end`, because an agent took any new file for an upgrade. During a rollout it now compares builds.
+
 The crashing release had reached all three members of its cluster before its second crash. The first wave's tenant therefore has no protection but the undo.

@@ -220,7 +220,8 @@ func (a *agent) binaryFor(v fleet.VolumeID) string {
 // noteProgram finds out what a process runs, before it is supervised.
 func (a *agent) noteProgram(p *process) {
 	p.build, _ = buildOf(p.exe()) // it may have ended
-	if path, _ := os.Readlink(p.exe()); strings.HasPrefix(filepath.Base(path), lastName) {
+	// During a rollout only the build counts, so that held members go on running if the last release is put back.
+	if path, _ := os.Readlink(p.exe()); strings.HasPrefix(filepath.Base(path), lastName) || p.child == nil && a.programs.now().Staging.Active() {
 		p.foreign = p.build != a.programs.own
 	} else if p.child == nil {
 		p.foreign = !sameProgram(p.exe(), a.Binary)

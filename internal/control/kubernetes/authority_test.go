@@ -70,6 +70,8 @@ func TestANewKeyInTheSecretBeginsARotationAndRenewsEachClustersSecret(t *testing
 	require.NoError(t, c.rotateIfAsked(t.Context()))
 	require.Equal(t, before, issuerOfShop(), "the chart asks for nothing")
 
+	key := stored[corev1.Secret](kube, "shop").Data[corev1.TLSPrivateKeyKey]
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, "access", "tenants"))) // as when the controller restarts
 	next := ownca.New(t, "root").Intermediate("etcd")
 	kube.add(companySecret(kube, next))
 	c.AuthoritySecret = "etcd-ca"
@@ -78,6 +80,7 @@ func TestANewKeyInTheSecretBeginsARotationAndRenewsEachClustersSecret(t *testing
 		require.Equal(t, next.Leaf.SubjectKeyId, issuerOfShop())
 	}
 	require.Equal(t, bed.Authority.Anchors(), stored[corev1.Secret](kube, "shop").Data[authorityKey])
+	require.Equal(t, key, stored[corev1.Secret](kube, "shop").Data[corev1.TLSPrivateKeyKey])
 
 	require.NoError(t, bed.Authority.Advance(pki.Retired))
 	issuerOfShop()

@@ -44,6 +44,10 @@ func (c *Controller) keepSecret(ctx context.Context, owned metav1.ObjectMeta, na
 	if client.IgnoreNotFound(missing) != nil || time.Until(expiry(secret.Data[corev1.TLSCertKey], holder)) > renewWithin && !outdated(secret, c.reached.Load()) {
 		return missing
 	}
+	// `authority status` knows by its key that a client has moved, and this controller may not be the one that made that.
+	if outdated(secret, c.reached.Load()) && !expiry(secret.Data[corev1.TLSCertKey], holder).IsZero() {
+		_ = c.fleet.UseTenantKey(name, secret.Data[corev1.TLSPrivateKeyKey]) // or else it gets a new one
+	}
 	tenant, err := c.fleet.Tenant(ctx, name)
 	if err != nil {
 		return err

@@ -131,7 +131,10 @@ func (d Driver) prepare(ctx context.Context) (state api.Authority, err error) {
 			return state, err
 		}
 	}
-	return d.checkUnused(ctx, leaveTime)
+	if state, err = d.checkUnused(ctx, leaveTime); err == nil && len(state.Behind) > 0 && !d.Force { // it was silent while the others moved
+		err = fleet.Refuse(fleet.Behind, "%s has yet to follow, so the old authority stays: run this again", state.Behind[0])
+	}
+	return state, err
 }
 
 // ErrInUse is the refusal to retire an authority that has users. The state that comes with it lists them.
@@ -167,7 +170,7 @@ func (d Driver) reach(ctx context.Context, stage pki.Stage) (state api.Authority
 			if err != nil || d.Force && !slices.ContainsFunc(state.Behind, func(part string) bool { return strings.HasPrefix(part, "operator/") }) {
 				return state, err
 			}
-			return state, fleet.Refuse(fleet.Behind, "%d parts have not followed, such as %s, and their logs say why. Nobody has been shut out: run this again once they are mended, "+
+			return state, fleet.Refuse(fleet.Behind, "%d parts have not followed, such as %s, and their logs say why. Run this again once they are mended, "+
 				"or add --force to go on without them", len(state.Behind), state.Behind[0])
 		}
 		if err := sleep(ctx, surveyEvery); err != nil {

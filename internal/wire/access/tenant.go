@@ -42,6 +42,14 @@ func (c *Client) Tenant(ctx context.Context, name fleet.ClusterName) (Tenant, er
 	return c.TenantAs(ctx, name, "")
 }
 
+// UseTenantKey has Tenant certify a PEM key that it made earlier, perhaps in another directory.
+func (c *Client) UseTenantKey(name fleet.ClusterName, key []byte) error {
+	if err := api.CheckName(name); err != nil {
+		return err
+	}
+	return c.dir.tenant(name).SetKey(key)
+}
+
 // TenantAs is Tenant, with a certificate that logs in as one of etcd's users, if one is named. Each
 // user has a key of its own, so one user's files can be handed out without another's rights.
 func (c *Client) TenantAs(ctx context.Context, name fleet.ClusterName, user string) (Tenant, error) {

@@ -100,6 +100,19 @@ func (d Dir) readKey() (crypto.Signer, error) {
 	if err != nil {
 		return nil, err
 	}
+	return d.parseKey(text)
+}
+
+// SetKey replaces the directory's key with one of the kind that it would make.
+func (d Dir) SetKey(text []byte) error {
+	_, err := d.parseKey(text)
+	if err := cmp.Or(err, os.MkdirAll(string(d), 0o700)); err != nil {
+		return err
+	}
+	return durable.WriteFile(d.Key(), text, 0o600)
+}
+
+func (d Dir) parseKey(text []byte) (crypto.Signer, error) {
 	block, _ := pem.Decode(text)
 	if block == nil {
 		return nil, fmt.Errorf("%s is not a PEM key", d.Key())

@@ -98,7 +98,7 @@ func RevokedOf(ctx context.Context, own *pki.Authority, store *backup.Store, los
 	if err != nil {
 		return "", nil, fmt.Errorf("reading which certificates the lost fleet had revoked: %w", err)
 	} else if pki.Revoked(revoked).Retired(lost) {
-		return "", nil, fleet.Refuse(fleet.Denied, "the lost fleet had retired the authority in that directory: give a copy from after its last rotation, or leave out --authority")
+		return "", nil, fleet.Refuse(fleet.Mismatch, "the lost fleet had retired the authority in that directory: give a copy from after its last rotation, or leave out --authority")
 	}
 	return id, revoked, nil
 }

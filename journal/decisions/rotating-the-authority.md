@@ -30,6 +30,21 @@ A fleet's ID was the hash of its issuer's name. A company may give one intermedi
 - A certificate is retired by the key ID that it claims, and Go does not check that claim. So the handshake does.
 - net/http copies its anchors once, and a callback can't check an IP address since it is not told it. The transports now make their own handshakes, and so do etcd's.
 - At the retirement every part would have closed all its old connections in the same second. They now go at random over ten seconds, a stage earlier.
+- The first advice for an unknown authority always blamed the dialler. An operator that dialled a stale machine then logged that it should be replaced itself. The older certificate is now taken for the stale one.
+- A client is known to have moved by its key. The controller's keys don't outlast its pod, and a change of the chart restarts it, so every cluster stayed listed for an hour. It now renews the key that the Secret has.
+
+## What was measured
+
+All of it ran on eight cores of a busy machine. Each client was etcd's Go client, with a watch, a lease of 10 s, and a put and a get every 20 ms that it never repeated. None was restarted.
+
+| fleet | rotation | puts | failed, events missed or leases lost | slowest put and get |
+| --- | --- | --- | --- | --- |
+| Hosts, 12 clusters, 36 clients | An RSA intermediate to an ECDSA one of the same name | 46,270 | 0 | 0.22 s |
+| The same with 22 clusters, one machine off | To the fleet's own key | 62,985 | 0 | 0.15 s |
+| Hosts, 10 clusters, 8 with mirrors, three machines off, an operator replaced in the overlap | Between intermediates | 16,879 | 0 | 3.2 s, while other work starved the machine before and after too |
+| Kubernetes, 6 clusters, 4 with mirrors, beside a tenant's kube-apiserver | Between intermediates | 28,496 | 0 | 0.17 s |
+
+`rotate` took 0.5 s and `retire` 27 s, or 44 s on the starved machine. Most of that is waiting for the parts' next look, and the ten seconds for connections. `BenchmarkHandshake` went from 1,378 allocations to 1,387. Its CPU time was 2 to 7% higher in three pairs of runs, where the runs of one program differed by 30%. It leaves out the read of `trust.json`, which each side adds to the files that it read already. Nothing was run on more than ten machines.
 
 ## What stays
 

@@ -91,7 +91,7 @@ func (s *Server) authority(ctx context.Context, redial bool) (api.Authority, err
 		return state, err
 	}
 	surveyor := rotation.Surveyor{
-		Peers: s.OperatorAddresses, Machines: machines, Clusters: s.records(),
+		Peers: s.OperatorAddresses, Machines: machines, Clusters: s.records(), Revoked: s.Credentials.Revoked(),
 		Operators: rpc.NewClient(s.Credentials, pki.Operator), Agents: s.Agents, Members: s.Members,
 	}
 	defer surveyor.Operators.CloseIdleConnections()

@@ -36,6 +36,7 @@ type Surveyor struct {
 	Peers                      map[fleet.OperatorID]string
 	Machines                   []scheduling.Machine
 	Clusters                   []fleet.Cluster
+	Revoked                    pki.Revoked
 	Operators, Agents, Members *http.Client
 }
 
@@ -86,11 +87,12 @@ func (s Surveyor) Survey(ctx context.Context, news api.TrustNews) (behind []stri
 	if slices.Sort(behind); !news.Trust.UnderWay() {
 		return behind, users
 	}
-	return behind, append(users, oldUsers(sightings, time.Now())...)
+	return behind, append(users, oldUsers(sightings, s.Revoked, time.Now())...)
 }
 
 // oldUsers returns the holders who have an old connection open, or have not shown a new certificate since their last old one.
-func oldUsers(sightings []api.Sighting, now time.Time) []api.OldUser {
+// Those who have been revoked are shut out already.
+func oldUsers(sightings []api.Sighting, revoked pki.Revoked, now time.Time) []api.OldUser {
 	type holder struct {
 		pki.Identity
 		key string
@@ -103,6 +105,9 @@ func oldUsers(sightings []api.Sighting, now time.Time) []api.OldUser {
 	}
 	seen := map[api.OldUser]time.Time{}
 	for _, s := range sightings {
+		if revoked.Has(s.Holder.String()) || revoked.Has(pki.Identity{Role: pki.Key, Name: s.Key}.String()) {
+			continue
+		}
 		user, countsFor := api.OldUser{Kind: string(s.Holder.Role), Name: s.Holder.Name}, personCountsFor
 		switch s.Holder.Role {
 		case pki.Tenant:

@@ -33,6 +33,8 @@ func TestWhoStillUsesTheOldAuthority(t *testing.T) {
 		"a copy that is connected":              {[]api.Sighting{open, moved("one", 0)}, true},
 		"another client of the cluster's moved": {[]api.Sighting{old(shop, time.Minute), moved("other", 0)}, true},
 	} {
-		require.Equal(t, c.listed, len(oldUsers(c.sightings, now)) == 1, name)
+		require.Equal(t, c.listed, len(oldUsers(c.sightings, nil, now)) == 1, name)
 	}
+	require.Empty(t, oldUsers([]api.Sighting{old(dana, 0)}, pki.Revoked{"admin/dana"}, now))
+	require.Empty(t, oldUsers([]api.Sighting{old(shop, 0)}, pki.Revoked{"key/one"}, now))
 }

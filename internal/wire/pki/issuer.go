@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/rand"
+	"crypto/rsa"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -25,6 +26,7 @@ import (
 
 const (
 	authorityLife = 20 * 365 * 24 * time.Hour
+	minRSABits    = 2048
 	// MaxIntermediateBytes bounds each of an intermediate's two files. Members show its chain in every handshake with a client.
 	MaxIntermediateBytes = 64 << 10
 	// fleetParameter has the fleet's ID in a certificate whose issuer's name does not give it.
@@ -106,7 +108,10 @@ func isRoot(cert *x509.Certificate) bool {
 }
 
 func mayIssue(cert *x509.Certificate) error {
+	rsaKey, isRSA := cert.PublicKey.(*rsa.PublicKey)
 	switch now := time.Now(); {
+	case isRSA && rsaKey.N.BitLen() < minRSABits:
+		return fleet.Refuse(fleet.Invalid, "the key of %.80q has %d bits, and many clients refuse RSA keys of under %d: ask for a stronger one", cert.Subject, rsaKey.N.BitLen(), minRSABits)
 	case !cert.IsCA || cert.KeyUsage != 0 && cert.KeyUsage&x509.KeyUsageCertSign == 0:
 		return fleet.Refuse(fleet.Invalid, "the certificate of %.80q may not sign others: ask for one with CA:TRUE and keyCertSign", cert.Subject)
 	case len(cert.Subject.Names) == 0:

@@ -136,7 +136,11 @@ func TestAnIntermediateThatCannotBeUsedIsRefusedWithItsCause(t *testing.T) {
 	expired := signedBy(t, root.Certificate, &x509.Certificate{
 		Subject: good.Leaf.Subject, IsCA: true, BasicConstraintsValid: true, NotBefore: time.Now().Add(-2 * time.Hour), NotAfter: time.Now().Add(-time.Hour),
 	}, good.PrivateKey.(crypto.Signer))
+	weakKey, err := rsa.GenerateKey(rand.Reader, 1024) //nolint:gosec // it is to be refused
+	require.NoError(t, err)
+	weak := signedBy(t, root.Certificate, &x509.Certificate{Subject: good.Leaf.Subject, IsCA: true, BasicConstraintsValid: true}, weakKey)
 	for cause, files := range map[string][2]string{
+		"has 1024 bits":         {string(certPEM(weak.Leaf.Raw)), string(must(keyPEM(weakKey)))},
 		"is a root":             {root.PEM(), root.KeyPEM()},
 		"may not sign":          {leaf.PEM(), leaf.KeyPEM()},
 		"is not that of its":    {good.PEM(), root.KeyPEM()},

@@ -16,6 +16,7 @@ import (
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/member/leases"
 	"requorum/internal/node/member/logins"
+	"requorum/internal/node/member/proposing"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -48,6 +49,7 @@ type raftPort struct {
 	republish func(context.Context, []byte) ([]byte, error)
 	leases    leases.Order
 	logins    logins.Order
+	gathering proposing.Gathering
 	// ordered has, for the message of each snapshot that is made for a joiner, the function that takes it.
 	ordered sync.Map
 	// yielding stops Raft's timer.

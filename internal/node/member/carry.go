@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"os"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,10 +17,6 @@ import (
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/saves"
 )
-
-// The calls that waited for a recovery share its first save. Their proposals are gathered from the end of the carry, which
-// an heir's opening follows within untilOpening, until afterOpening past that opening, by when its gate has let them all go.
-const untilOpening, afterOpening = 30 * time.Millisecond, 2 * time.Millisecond
 
 // carrying is one attempt to take the member into a generation. It goes on if its caller gives up.
 type carrying struct {
@@ -173,7 +168,6 @@ func (m *member) lead(ctx context.Context, g fleet.Generation, origin fleet.Orig
 	if err := m.node.awaitApplied(ctx, last.Index+1); err != nil {
 		return err
 	}
-	m.node.port.gathering.For(untilOpening)
 	if raftStatus().RaftState != raft.StateLeader || !m.node.port.thaw(g) {
 		return fleet.Refuse(fleet.Sealed, "generation %d has been sealed", g)
 	}

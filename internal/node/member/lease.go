@@ -30,9 +30,6 @@ func (m *member) takeLease(_ context.Context, l api.Lease) (none rpc.None, err e
 	if err := m.expect(l.Identity); err != nil {
 		return none, err
 	}
-	if !m.gate.Opened() && m.calls.Load() > 0 {
-		m.node.port.gathering.For(afterOpening)
-	}
 	if err := m.gate.Grant(l.Identity.Generation(), l.Until.Add(-l.Duration), l.Duration); err != nil {
 		return none, err
 	}

@@ -16,7 +16,6 @@ import (
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/member/leases"
 	"requorum/internal/node/member/logins"
-	"requorum/internal/node/member/proposing"
 	"requorum/internal/node/mirrored"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -49,7 +48,6 @@ type raftPort struct {
 	republish func(context.Context, []byte) ([]byte, error)
 	leases    leases.Order
 	logins    logins.Order
-	gathering proposing.Gathering
 	// ordered has, for the message of each snapshot that is made for a joiner, the function that takes it.
 	ordered sync.Map
 	// yielding stops Raft's timer.

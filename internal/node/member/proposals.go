@@ -101,7 +101,7 @@ func (p *raftPort) toLeader(ctx context.Context, entry *proposal, data []byte) e
 		switch {
 		case !p.noteSent(entry, gate.SentIn(to.term)):
 		case to.leader == to.self:
-			return p.logins.InTurn(ctx, m, p.gathering.Before(p.Node.Step))
+			return p.logins.InTurn(ctx, m, p.Node.Step)
 		default:
 			p.forward(m)
 			return nil

@@ -126,7 +126,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [What proves a quorum](decisions/quorum-proof.md). The first proof behind a read.
 - [No clock decides a read](decisions/no-clock-decides-a-read.md). Why that proof was dropped.
 - [Reads with no commit](decisions/polls.md). Reads that need no commit, and a faster form that was unsafe.
-- [Later waits in the storm, with wills](decisions/later-waits-with-wills.md). An open regression, and the runs that show it.
+- [Later waits in the storm](decisions/later-waits-with-wills.md). The one disk fills up, in release 0.1 too. What it is asked for, and what sets the first outage.
 - [Asking only the quickest voters](decisions/asking-only-the-quickest.md). Fewer syncs for a read, and what spreading the clients costs.
 - [A company's authority, and rotating it](decisions/rotating-the-authority.md). What the fleet trusts, and how an old key becomes worthless while no request fails.
 - [A tenant's own authority](decisions/a-tenants-own-authority.md). Admitting its certificates, while they can name no part of the fleet.

@@ -122,7 +122,7 @@ func drillCommand(g *globals) *cobra.Command {
 	flags.StringVar(&start, "start", "", "when the traffic begins, as Unix seconds or RFC 3339 (default: once the data is loaded)")
 	flags.BoolVar(&o.Outside, "outside-faults", false, "with --dir and --start: inject nothing, since something else will, on time")
 	files.flags(cmd)
-	cmd.AddCommand(drillMergeCommand(g), drillMeterCommand(), drillPlotCommand(), drillFleetCommand(), drillMemberCommand(), drillCrowdsCommand())
+	cmd.AddCommand(drillMergeCommand(g), drillMeterCommand(), drillPlotCommand(), drillFleetCommand(), drillAgeCommand(), drillMemberCommand(), drillCrowdsCommand())
 	return cmd
 }
 
@@ -212,6 +212,26 @@ func drillFleetCommand() *cobra.Command {
 			sc, err := drill.Load(args[0])
 			if err == nil {
 				_, err = io.WriteString(cmd.OutOrStdout(), sc.FleetText)
+			}
+			return err
+		},
+	}
+}
+
+func drillAgeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "age SCENARIO DIR", Short: "Write a scenario's aged data straight into a stopped machine's new volumes", Args: cobra.ExactArgs(2),
+		Long: "Give each volume under DIR the data of its aged group, at the disk's speed. A volume that has ever had a key is refused.\n" +
+			"Stop every machine first, and start none until all have their data.",
+		Example: "  requorum drill age scenarios/storm-real.yaml /var/lib/requorum/machine",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			sc, err := drill.Load(args[0])
+			if err != nil {
+				return err
+			}
+			aged, err := sc.AgeVolumes(args[1])
+			if err == nil {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "volumes aged: %d\n", len(aged))
 			}
 			return err
 		},

@@ -8,11 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/agedfile"
 )
 
 // A database that has only been loaded lies on its disk in order. A real one has been written to for days, and its
@@ -106,4 +108,29 @@ func (t *Tenant) KeepCompacting(ctx context.Context, every time.Duration) {
 		cancel()
 		upTo = now
 	}
+}
+
+// AgeFile gives a stopped member's empty database the rows that Age would leave, which takes seconds for each GB and not
+// minutes. Every member of a cluster gets the same rows. Age then finds nothing to do.
+func AgeFile(path string, cluster fleet.ClusterName, preloadBytes int64) error {
+	t := &Tenant{Config: Config{Cluster: cluster, PreloadBytes: preloadBytes}}
+	keys := t.preloadKeys()
+	if keys == 0 {
+		return nil
+	}
+	// The first versions of the last keys to be updated are still there, for the run's first compaction. Each lies among other rows.
+	order, stale := Random(0, string(cluster)+"/age").Perm(keys), keys%updatesPerCompaction
+	type row struct{ key, version int32 }
+	all := make([]row, keys, keys+stale)
+	for i, key := range order {
+		all[i] = row{int32(key), 2}
+		if i >= keys-stale {
+			all[i].version, all = 1, append(all, row{int32(key), 2})
+		}
+	}
+	Random(0, string(cluster)+"/rows").Shuffle(keys, func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return agedfile.Write(path, len(all), func(n int) *mvccpb.KeyValue {
+		key := int(all[n].key)
+		return &mvccpb.KeyValue{Key: []byte(preloadKey(key)), Value: []byte(t.preloaded(key)), CreateRevision: 2 + int64(key), Version: int64(all[n].version)}
+	})
 }

@@ -27,7 +27,7 @@ import (
 	"requorum/internal/node/sums"
 )
 
-// FirstRevision is that of the first row. Earlier ones are left for the keys' creation.
+// FirstRevision is that of the first row, and of the last compaction. Earlier ones are left for the keys' creation.
 const FirstRevision = 1 << 24
 
 const (
@@ -93,7 +93,12 @@ func readEmpty(path string) (pages []byte, root uint64, _ error) {
 	defer db.Close()
 	var size int64
 	if err := errors.Join(
-		db.Update(func(tx *bbolt.Tx) error { return tx.Bucket(schema.Key.Name()).Put(nameOf(0), make([]byte, pageBytes/2)) }),
+		db.Update(func(tx *bbolt.Tx) error {
+			// A member takes a file that has never been compacted to lie in order.
+			meta := tx.Bucket(schema.Meta.Name())
+			return errors.Join(meta.Put(schema.ScheduledCompactKeyName, nameOf(0)), meta.Put(schema.FinishedCompactKeyName, nameOf(0)),
+				tx.Bucket(schema.Key.Name()).Put(nameOf(0), make([]byte, pageBytes/2)))
+		}),
 		db.View(func(tx *bbolt.Tx) error {
 			root, size = uint64(tx.Bucket(schema.Key.Name()).Root()), tx.Size()
 			return nil

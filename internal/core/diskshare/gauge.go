@@ -39,6 +39,8 @@ type Gauge struct {
 	// capacity was measured in the jam that ended at met.
 	capacity Rate
 	met      time.Duration
+	// untried is set if only standing work was heavy then. That is always held to a part of the disk, so it shows little of the whole.
+	untried bool
 	// best is the highest rate over a whole second, fading. second is the one that is being measured.
 	best   Rate
 	second span
@@ -60,16 +62,27 @@ func RateOf(c Cost, in time.Duration) Rate {
 	return Rate(float64(c) / max(in, time.Millisecond).Seconds())
 }
 
-// After returns the gauge at the end of a short period, given the work that was done in it, and whether
-// a tenant's sync was held up by somebody else's work (see Blames).
-func (g Gauge) After(now time.Duration, done Cost, stalled bool) Gauge {
-	g.second.cost += done
-	g.jam.cost += done
+// Period is what a disk has done in a short time.
+type Period struct {
+	Done Cost
+	// Stalled is set if a tenant's sync was held up by somebody else's work (see Blames).
+	Stalled bool
+	// Pressing is the most that one tenant or one class of job takes, apart from standing work.
+	Pressing Rate
+}
+
+// After returns the gauge at the end of a period.
+func (g Gauge) After(now time.Duration, p Period) Gauge {
+	g.second.cost += p.Done
+	g.jam.cost += p.Done
+	if g.untried && p.Pressing >= heavy {
+		g.capacity, g.untried, g.stalled = 0, false, 0
+	}
 	if length := now - g.second.since; length >= time.Second {
 		faded := Rate(float64(g.best) * math.Exp2(-length.Seconds()/halfLife.Seconds()))
 		g.best, g.second = max(faded, g.second.rate(now)), span{since: now}
 	}
-	if !stalled || g.capacity > 0 && now-g.met <= settling {
+	if !p.Stalled || g.capacity > 0 && now-g.met <= settling {
 		return g
 	}
 	if now-g.stalled > jamGap {
@@ -89,6 +102,7 @@ func (g Gauge) After(now time.Duration, done Cost, stalled bool) Gauge {
 	if g.capacity > 0 && now-g.met < againWithin {
 		shown, delivered = g.best/2, min(delivered, g.Disk(now).Limit)
 	}
+	g.untried = p.Pressing < heavy
 	g.capacity, g.met = max(delivered, shown, leastCapacity), now
 	return g
 }

@@ -72,10 +72,12 @@ type Use struct {
 type Shares [classes]Rate
 
 // Divide shares a disk out. Whoever uses less than its share keeps all of that, and the others divide the rest by their weights.
-// So a tenant's ordinary writes have the first claim. before has the shares under which the uses were measured.
+// So a tenant's ordinary writes have the first claim. Standing work gets only its least share while a job that somebody
+// waits for is busy. before has the shares under which the uses were measured.
 func Divide(disk Disk, uses []Use, before Shares) (shares Shares) {
 	var all, standing []demand
 	var standingWants float64
+	var awaited Rate
 	for _, u := range uses {
 		d := demand{u.Class, float64(u.Rate)}
 		if share := before[u.Class]; share > 0 && d.wants >= eager*float64(share) {
@@ -86,8 +88,15 @@ func Divide(disk Disk, uses []Use, before Shares) (shares Shares) {
 		} else {
 			all = append(all, d)
 		}
+		if u.Class == Urgent || u.Class == Awaited {
+			awaited += u.Rate
+		}
 	}
 	forStanding := Rate(standingPart * float64(disk.Capacity))
+	if awaited >= heavy {
+		// Two readers can fill a disk and stall nobody's sync. It then has no limit, and would serve them alike.
+		forStanding = leastShares[Standing]
+	}
 	if disk.Limit > 0 {
 		all = append(all, demand{Standing, min(standingWants, float64(forStanding))})
 		for class := range classes {

@@ -166,6 +166,35 @@ func TestStandingWorkTakesUnderTwoFifthsOfADisk(t *testing.T) {
 	}
 }
 
+func TestACopyHasTheDiskToItselfBesideAScrub(t *testing.T) {
+	for _, class := range []diskshare.Class{diskshare.Urgent, diskshare.Awaited} {
+		// Nobody's sync stalls on a disk that queues so little, so no limit ever divides it.
+		m := newMachine(cappedDisk{rate: 125e6, slice: tick})
+		scrub := m.add(diskshare.Standing, 512<<10, 0)
+		m.run(10 * time.Second)
+		copying := m.add(class, 512<<10, 0)
+		m.run(30 * time.Second)
+		require.Zero(t, copying.account.Share())
+		require.Greater(t, m.part(30*time.Second, copying), 0.75)
+
+		m.users = m.users[:len(m.users)-1]
+		m.run(10 * time.Second)
+		require.Greater(t, m.part(10*time.Second, scrub), 0.3, "the scrub has its share again")
+	}
+}
+
+func TestABadMomentDuringAScrubDoesNotHoldTheNextCopyBack(t *testing.T) {
+	m := newMachine(cappedDisk{rate: 125e6, slice: 100 * time.Millisecond, hiccups: 5})
+	scrub := m.add(diskshare.Standing, 512<<10, 0)
+	m.run(5 * time.Second)
+	require.Less(t, scrub.account.Share(), diskshare.Rate(40e6), "the stalls were put down to the scrub")
+	m.hiccups = 0
+	copying := m.add(diskshare.Awaited, 512<<10, 0)
+	m.run(30 * time.Second)
+	require.Greater(t, m.part(30*time.Second, copying), 0.65, "the limit leaves it 0.74, beside the scrub and the tenants")
+	require.LessOrEqual(t, m.quietP99(), 30*time.Millisecond)
+}
+
 func TestADiskThatKeepsUpHasNoLimit(t *testing.T) {
 	m := newMachine(cappedDisk{rate: 2000e6, slice: tick, hiccups: 0.02})
 	bulk := m.add(diskshare.Tenant, 1<<20, 2*tick)

@@ -152,7 +152,7 @@ func (p *page) closePeriod(at time.Duration) {
 		return
 	}
 	var done diskshare.Cost
-	var victim, largest diskshare.Rate
+	var victim, pressing diskshare.Rate
 	var byClass, before diskshare.Shares
 	uses, stalled := make([]diskshare.Use, 0, 64), false
 	for i := range p.lines {
@@ -170,12 +170,13 @@ func (p *page) closePeriod(at time.Duration) {
 		if class != diskshare.Tenant {
 			tenants, byClass[class] = 0, byClass[class]+l.rate
 		}
-		largest = max(largest, tenants, byClass[class])
+		pressing = max(pressing, tenants, byClass[diskshare.Urgent], byClass[diskshare.Awaited])
 		if l.stalled.Swap(false) && (!stalled || tenants < victim) {
 			stalled, victim = true, tenants
 		}
 	}
-	p.gauge = p.gauge.After(at, done, stalled && diskshare.Blames(victim, largest))
+	blamed := diskshare.Blames(victim, max(pressing, byClass[diskshare.Standing]))
+	p.gauge = p.gauge.After(at, diskshare.Period{Done: done, Stalled: stalled && blamed, Pressing: pressing})
 	for class := range before {
 		before[class] = diskshare.Rate(p.shares[class].Load())
 	}

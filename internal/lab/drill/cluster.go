@@ -14,6 +14,7 @@ import (
 	"requorum/internal/lab/drill/traffic"
 	"requorum/internal/lab/sim"
 	"requorum/internal/wire/access"
+	"requorum/internal/wire/api"
 )
 
 const (
@@ -134,6 +135,27 @@ func (d *Drill) look(ctx context.Context) error {
 	for _, s := range summaries {
 		if c := d.byName[s.Name]; c != nil {
 			c.see(s, d.now())
+		}
+	}
+	return err
+}
+
+// othersWhole says which of the other shards' clusters is still being repaired. A shard that ended before them would take its
+// traffic away, and reading its data back would load the disks that their repair needs.
+func (d *Drill) othersWhole(ctx context.Context) error {
+	if len(d.awaited) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+	defer cancel()
+	summaries, err := access.Read(ctx, d.Admin, api.GetSummaries, d.awaited)
+	if err != nil {
+		return err
+	}
+	d.awaited = nil
+	for _, s := range summaries {
+		if s.State != message.Healthy {
+			d.awaited, err = append(d.awaited, s.Name), fmt.Errorf("%s is not at full size", s.Name)
 		}
 	}
 	return err
@@ -273,7 +295,10 @@ func (d *Drill) settle(ctx context.Context) {
 		if d.rival != nil && d.rival.Err() != nil {
 			return nil // there is nothing more to wait for
 		}
-		return cmp.Or(short...)
+		if len(short) > 0 {
+			return short[0]
+		}
+		return d.othersWhole(ctx) // which is for their own shards to report
 	}
 	if d.poll(ctx, 2*d.lookEvery(), settled) == nil && d.scenario.Linger > 0 && sleep(ctx, d.scenario.Linger) == nil {
 		_ = d.poll(ctx, 2*d.lookEvery(), settled) // short has the detail

@@ -83,6 +83,8 @@ type Drill struct {
 	crowds *traffic.Crowds
 	// aborted is set if a step failed, so that no outcome can be expected.
 	aborted bool
+	// awaited are the other shards' clusters that should end at full size, and have not been seen so.
+	awaited []fleet.ClusterName
 	// original are the processes before any fault.
 	original []sim.Process
 	// groups is the directory of the machines' control groups, if their memory is limited.
@@ -223,6 +225,8 @@ func (d *Drill) prepare(ctx context.Context) error {
 		if i%d.options.Shards == d.options.Shard {
 			c := &cluster{spec: spec, group: sc.groupOf(spec.Name), rate: rates[i], crowd: sc.crowdAt(slices.Index(busiest, i)), down: map[fleet.VolumeID]bool{}}
 			d.clusters, d.byName[spec.Name], data = append(d.clusters, c), c, data+c.group.Data
+		} else if sc.groupOf(spec.Name).Outcome == Serves {
+			d.awaited = append(d.awaited, spec.Name)
 		}
 	}
 	d.logf("loading %s into %d clusters", humanize.Bytes(uint64(data)), len(d.clusters))

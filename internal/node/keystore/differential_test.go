@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/rows"
 	"requorum/internal/node/keystore/index"
 )
 
@@ -66,6 +68,9 @@ func (p *pair) step() {
 		p.watches.follow()
 	case kind < 150:
 		p.agree(p.read(p.etcds))
+		if kind%4 == 0 {
+			p.checkLeft()
+		}
 	case kind < 186:
 		p.watches.step()
 	case kind < 193:
@@ -81,6 +86,26 @@ func (p *pair) step() {
 		p.restart()
 	default:
 		p.install()
+	}
+}
+
+// checkLeft compares what the index says that a compaction would leave with what its keys lead to.
+func (p *pair) checkLeft() {
+	survey := p.ours.store().Survey()
+	defer survey.End()
+	first, last := fleet.Revision(max(p.ours.FirstRev(), 1)), survey.Revision()
+	for _, at := range []fleet.Revision{first, (first + last) / 2, last} {
+		want, got := map[rows.Place]bool{}, map[rows.Place]bool{}
+		for e := range survey.Keys(nil, []byte{}, at) {
+			if e.Revision < at {
+				want[e.Place] = true
+			}
+		}
+		survey.Left(at, func(r rows.Row) {
+			require.False(p.t, got[r.Place], "%v came twice", r.Place)
+			got[r.Place] = true
+		})
+		require.Equal(p.t, want, got, "at %d", at)
 	}
 }
 

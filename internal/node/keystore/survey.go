@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/rows"
 	"requorum/internal/node/keystore/index"
 	"requorum/internal/node/sums"
 )
@@ -36,6 +37,16 @@ func (s Survey) Keys(key, end []byte, at fleet.Revision) iter.Seq[*index.Entry] 
 		if at >= t.view.Swept() {
 			t.each(key, end, at, yield)
 		}
+	}
+}
+
+// Left visits the rows before a revision that a compaction at it leaves. It visits none for a revision before the last
+// compaction that has been swept.
+func (s Survey) Left(at fleet.Revision, visit func(rows.Row)) {
+	v := s.t.index.View() // the revision may be newer than the survey
+	defer v.Close()
+	if at >= v.Swept() {
+		s.t.store.must(s.t.index, v.Left(at, visit))
 	}
 }
 

@@ -2,10 +2,8 @@ package member
 
 import (
 	"context"
-	"iter"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/keystore/index"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/sums"
 	"requorum/internal/node/threads"
@@ -34,7 +32,7 @@ func (m *member) keysOnceSwept(through fleet.Revision) *sums.KeySum {
 	defer threads.Toil(1)()
 	survey := m.node.store.Survey() // first, so that no compaction after the one that is summed deletes a row meanwhile
 	defer survey.End()
-	return survey.Database().KeysOnceSwept(through, func(at fleet.Revision) iter.Seq[*index.Entry] { return survey.Keys(nil, []byte{}, at) })
+	return survey.Database().KeysOnceSwept(through, survey.Left)
 }
 
 // alikeOnceSwept is for a revision that both have applied. A difference is left to the comparison after the compaction.

@@ -1,23 +1,23 @@
 package sums
 
 import (
-	"iter"
 	"sync"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/node/keystore/index"
+	"requorum/internal/core/rows"
 )
 
-// survivors is the sum of the rows before a compaction's revision that it will leave. Finding them takes seconds, so it is kept.
+// survivors is the sum of the rows before a compaction's revision that it will leave. That takes a pass over the whole index, so it is kept.
 type survivors struct {
 	mu  sync.Mutex
 	of  fleet.Revision
 	sum total
 }
 
-// KeysOnceSwept is what KeysThrough will be when the compaction under way has ended. live yields the entry
-// of each key as of a revision. No later compaction may begin to delete rows during the call, unless this one has ended. It is nil if another compaction has overtaken it.
-func (t *Table) KeysOnceSwept(revision fleet.Revision, live func(at fleet.Revision) iter.Seq[*index.Entry]) *KeySum {
+// KeysOnceSwept is what KeysThrough will be when the compaction under way has ended. eachLeft visits the rows
+// before a revision that a compaction at it leaves. No later compaction may begin to delete rows during the call, unless this one
+// has ended. It is nil if another compaction has overtaken it.
+func (t *Table) KeysOnceSwept(revision fleet.Revision, eachLeft func(at fleet.Revision, visit func(rows.Row))) *KeySum {
 	left := &t.survivors
 	left.mu.Lock()
 	defer left.mu.Unlock()
@@ -29,13 +29,7 @@ func (t *Table) KeysOnceSwept(revision fleet.Revision, live func(at fleet.Revisi
 	}
 	if left.of != compacted {
 		left.of, left.sum = compacted, total{}
-		for at := range live(compacted) {
-			t.mu.RLock()
-			if r, found := t.keys.find(keyRow{revision: at.Revision, part: at.Part}); found && r.revision < compacted {
-				left.sum.add(r.checksum)
-			}
-			t.mu.RUnlock()
-		}
+		eachLeft(compacted, func(r rows.Row) { left.sum.add(checksum(r.Sum)) })
 	}
 	t.mu.RLock()
 	defer t.mu.RUnlock()

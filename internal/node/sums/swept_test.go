@@ -2,7 +2,6 @@ package sums
 
 import (
 	"fmt"
-	"iter"
 	"maps"
 	"testing"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"go.uber.org/zap"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/rows"
 	"requorum/internal/node/keystore/index"
 )
 
@@ -39,9 +39,13 @@ func TestTheKeysThatACompactionWillLeaveAreKnownWhileItRuns(t *testing.T) {
 		s, _, _ := history(time.Hour, value)
 		db := s.backend.(*Backend)
 		require.Nil(t, db.KeysThrough(through))
-		got := db.KeysOnceSwept(through, func(at fleet.Revision) iter.Seq[*index.Entry] {
+		got := db.KeysOnceSwept(through, func(at fleet.Revision, visit func(rows.Row)) {
 			s.compact(int64(at) + 1) // as a tenant does who compacts more often than this takes
-			return maps.Values(s.entriesAsOf(at))
+			for _, e := range s.entriesAsOf(at) {
+				if r, _ := db.keys.find(keyRow{revision: e.Revision, part: e.Part}); e.Revision < at {
+					visit(rows.Row{Place: e.Place, Sum: uint32(r.checksum)})
+				}
+			}
 		})
 		require.True(t, got.Comparable(want))
 		require.Equal(t, value == "wrong", got.Differs(want), fmt.Sprint(got, want))

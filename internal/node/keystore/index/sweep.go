@@ -1,6 +1,11 @@
 package index
 
-import "requorum/internal/core/fleet"
+import (
+	"errors"
+
+	"requorum/internal/core/fleet"
+	"requorum/internal/core/rows"
+)
 
 // A sweep deletes the rows that a compaction has made needless. It must begin with a checkpoint, and delete in the database's
 // order. Then the number of rows that the database has is enough to tell a start how far the sweep had come, and no row
@@ -46,4 +51,46 @@ func (x *Index) EndSweep(count int64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.state.swept, x.state.rows, x.deleted = x.state.sweeping, x.state.rows-count-x.deleted, 0
+}
+
+// Left visits the rows before a revision that a compaction at it leaves, in the database's order. Those are the rows that
+// Each leads to. It reads the lists of rows and deaths, which are many times quicker to go through than the keys.
+func (v *View) Left(at fleet.Revision, visit func(rows.Row)) error {
+	// The recent entries have no deaths listed yet, so their keys are looked up.
+	replaced, current := map[rows.Place]bool{}, map[rows.Place]bool{}
+	recent := mergedOf(nil, nil, v.recents)
+	defer recent.close()
+	e, err := recent.seek(nil, afterAll)
+	for ; e != nil; e, err = recent.next() {
+		if e.Revision > at {
+			continue
+		}
+		was, existed, errWas := v.Get(e.Key, v.state.through)
+		is, exists, errIs := v.Get(e.Key, at)
+		if err := errors.Join(errWas, errIs); err != nil {
+			return err
+		}
+		if existed {
+			replaced[was.Place] = true
+		}
+		if exists {
+			current[is.Place] = true
+		}
+	}
+	if err != nil {
+		return err
+	}
+	err = survivors(v.runs, func(it *item) bool { return it.dies <= at }, func(r rows.Row) {
+		if r.Revision < at && !replaced[r.Place] {
+			visit(r)
+		}
+	})
+	for _, list := range v.recentRows {
+		for _, r := range list {
+			if r.Revision < at && current[r.Place] {
+				visit(r)
+			}
+		}
+	}
+	return err
 }

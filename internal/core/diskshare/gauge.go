@@ -21,6 +21,9 @@ const (
 	// The limit rises with the fourth power of the time since the last jam, and has doubled after doubling. So it
 	// stays under a real cap for about 40 s, and a disk that only had a bad moment is free again after forgotten.
 	doubling, forgotten = time.Minute, 2 * time.Minute
+	// A cap is cured by asking less of the disk than it delivered. If that has failed mostCures times, each within
+	// cureWithin, the stalls have another cause, such as a starved CPU. They then teach nothing for distrustFor.
+	mostCures, cureWithin, distrustFor = 3, 30 * time.Second, 2 * time.Minute
 	// The best second that a disk has had loses half of its weight in halfLife.
 	halfLife = time.Minute
 )
@@ -41,6 +44,11 @@ type Gauge struct {
 	met      time.Duration
 	// untried is set if only standing work was heavy then. That is always held to a part of the disk, so it shows little of the whole.
 	untried bool
+	// delivered is the rate in that jam. failedCures counts the jams in a row that came though the limit was below the one before's.
+	delivered   Rate
+	failedCures int
+	// Until distrustTo, a jam only renews the limit.
+	distrustTo time.Duration
 	// best is the highest rate over a whole second, fading. second is the one that is being measured.
 	best   Rate
 	second span
@@ -96,8 +104,21 @@ func (g Gauge) After(now time.Duration, p Period) Gauge {
 	if delivered < leastCapacity {
 		return g
 	}
+	if now-g.met > cureWithin {
+		g.failedCures = 0
+	} else if limit := g.Disk(now).Limit; limit > 0 && limit < g.delivered {
+		g.failedCures++
+	}
+	g.delivered = delivered
+	if g.failedCures >= mostCures && now >= g.distrustTo {
+		g.distrustTo = now + distrustFor
+	}
+	if now < g.distrustTo {
+		g.capacity, g.met, g.untried, g.failedCures = max(g.best, commonDisk), now, false, 0
+		return g
+	}
 	// A disk delivers less than it can if the stalls have another cause. So its best second is believed at first, and
-	// however long the stalls go on, pacing takes no more than about half of that away.
+	// pacing takes no more than half of that away.
 	shown := g.best
 	if g.capacity > 0 && now-g.met < againWithin {
 		shown, delivered = g.best/2, min(delivered, g.Disk(now).Limit)

@@ -212,6 +212,26 @@ func TestStallsThatPacingCannotCureCostAJobABoundedPart(t *testing.T) {
 	require.Zero(t, job.account.Share(), "and the limit is forgotten")
 }
 
+func TestACopyGetsItsSpeedBackIfPacingItCuresNothing(t *testing.T) {
+	const length = 5 * time.Minute
+	for _, hiccups := range []float64{0.3, 0.5, 1, 3} {
+		m := newMachine(cappedDisk{rate: 125e6, slice: 100 * time.Millisecond, hiccups: hiccups})
+		copying := m.add(diskshare.Awaited, 512<<10, 0)
+		m.run(length)
+		require.Greater(t, m.part(length, copying), 0.6, "%v hiccups a second", hiccups)
+	}
+}
+
+func TestACapThatFallsIsFoundAgain(t *testing.T) {
+	m := newMachine(cappedDisk{rate: 400e6, slice: 100 * time.Millisecond})
+	m.add(diskshare.Awaited, 512<<10, 0)
+	m.run(time.Minute)
+	m.rate = 60e6 // as when a volume has spent its credit for bursts
+	m.run(2 * time.Minute)
+	m.run(2 * time.Minute)
+	require.LessOrEqual(t, m.quietP99(), 30*time.Millisecond)
+}
+
 func TestATenantThatOnlySlowsItselfIsLeftAlone(t *testing.T) {
 	m := newMachine(cloudDisk)
 	m.users = nil

@@ -19,11 +19,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/lab/agedfile"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
 	"requorum/internal/node/walfile"
@@ -38,6 +40,10 @@ var (
 	capDisk   = flag.String("cap", "", "a command that caps its disk, once the database has been made")
 )
 
+const agedValue = 1024
+
+func agedKey(n int) string { return fmt.Sprintf("/aged/%016x/key", uint64(n)*0x9e3779b97f4a7c15) }
+
 // aged is a lone voter with a large, aged database. scripts/aged-member gives it a capped disk of its own.
 type aged struct {
 	*process
@@ -50,9 +56,13 @@ func BenchmarkAgedMember(b *testing.B) {
 	c.tuning.QuotaBytes = 16 << 30
 	a := aged{c.form(1)[0], b}
 	serve(time.Hour, a.process)
-	a.bury(a.client())
 	a.kill()
-	ageFile(b, etcddir.DatabasePath(a.dataDir()), *agedKeys)
+	random := rand.NewChaCha8([32]byte{})
+	require.NoError(b, agedfile.Write(etcddir.DatabasePath(a.dataDir()), *agedKeys, func(n int) *mvccpb.KeyValue {
+		value := make([]byte, agedValue)
+		_, _ = random.Read(value) // it never fails
+		return &mvccpb.KeyValue{Key: []byte(agedKey(n)), Value: value, CreateRevision: 2 + int64(n), Version: 2}
+	}))
 	a.evict()
 	require.NoError(b, exec.Command("sh", "-c", *capDisk).Run())
 	a.measure("a start with no index", a.boot)

@@ -44,7 +44,8 @@ type Gauge struct {
 	met      time.Duration
 	// untried is set if only standing work was heavy then. That is always held to a part of the disk, so it shows little of the whole.
 	untried bool
-	// delivered is the rate in that jam. failedCures counts the jams in a row that came though the limit was below the one before's.
+	// delivered is the rate in that jam. failedCures counts the jams in a row that came though users kept to a
+	// limit below the rate of the one before.
 	delivered   Rate
 	failedCures int
 	// Until distrustTo, a jam only renews the limit.
@@ -77,6 +78,14 @@ type Period struct {
 	Stalled bool
 	// Pressing is the most that one tenant or one class of job takes, apart from standing work.
 	Pressing Rate
+	// Paced is set if the heaviest user goes at the pace of its share (see Keeps).
+	Paced bool
+}
+
+// Keeps reports whether a user goes at about the pace of its share. One that gets much less is held back by something else,
+// such as the disk. One that takes much more is of a kind that is only counted.
+func Keeps(rate, share Rate) bool {
+	return share > 0 && math.Abs(float64(rate-share)) <= (1-eager)*float64(share)
 }
 
 // After returns the gauge at the end of a period.
@@ -106,7 +115,7 @@ func (g Gauge) After(now time.Duration, p Period) Gauge {
 	}
 	if now-g.met > cureWithin {
 		g.failedCures = 0
-	} else if limit := g.Disk(now).Limit; limit > 0 && limit < g.delivered {
+	} else if limit := g.Disk(now).Limit; p.Paced && limit > 0 && limit < g.delivered {
 		g.failedCures++
 	}
 	g.delivered = delivered

@@ -153,6 +153,7 @@ func (p *page) closePeriod(at time.Duration) {
 	}
 	var done diskshare.Cost
 	var victim, pressing diskshare.Rate
+	var heaviest diskshare.Use
 	var byClass, before diskshare.Shares
 	uses, stalled := make([]diskshare.Use, 0, 64), false
 	for i := range p.lines {
@@ -166,6 +167,9 @@ func (p *page) closePeriod(at time.Duration) {
 			l.rate = 0
 		}
 		done, uses = done+cost, append(uses, diskshare.Use{Class: class, Rate: l.rate})
+		if l.rate > heaviest.Rate {
+			heaviest = uses[len(uses)-1]
+		}
 		tenants := l.rate
 		if class != diskshare.Tenant {
 			tenants, byClass[class] = 0, byClass[class]+l.rate
@@ -175,11 +179,13 @@ func (p *page) closePeriod(at time.Duration) {
 			stalled, victim = true, tenants
 		}
 	}
-	blamed := diskshare.Blames(victim, max(pressing, byClass[diskshare.Standing]))
-	p.gauge = p.gauge.After(at, diskshare.Period{Done: done, Stalled: stalled && blamed, Pressing: pressing})
 	for class := range before {
 		before[class] = diskshare.Rate(p.shares[class].Load())
 	}
+	blamed := diskshare.Blames(victim, max(pressing, byClass[diskshare.Standing]))
+	p.gauge = p.gauge.After(at, diskshare.Period{
+		Done: done, Stalled: stalled && blamed, Pressing: pressing, Paced: diskshare.Keeps(heaviest.Rate, before[heaviest.Class]),
+	})
 	for class, share := range diskshare.Divide(p.gauge.Disk(at), uses, before) {
 		p.shares[class].Store(int64(share))
 	}

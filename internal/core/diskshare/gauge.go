@@ -123,7 +123,8 @@ func (g Gauge) After(now time.Duration, p Period) Gauge {
 		g.distrustTo = now + distrustFor
 	}
 	if now < g.distrustTo {
-		g.capacity, g.met, g.untried, g.failedCures = max(g.best, commonDisk), now, false, 0
+		// A real jam would not be heeded meanwhile. A disk that caps reads and writes apart jams at half of its best.
+		g.capacity, g.met, g.untried, g.failedCures = max(g.best/2, commonDisk), now, false, 0
 		return g
 	}
 	// A disk delivers less than it can if the stalls have another cause. So its best second is believed at first, and

@@ -232,6 +232,15 @@ func TestACapThatFallsIsFoundAgain(t *testing.T) {
 	require.LessOrEqual(t, m.quietP99(), 30*time.Millisecond)
 }
 
+func TestADiskWhoseStallsArePassedOverIsStillKeptWellUnderItsBest(t *testing.T) {
+	m := newMachine(cappedDisk{rate: 250e6, slice: 100 * time.Millisecond, hiccups: 3})
+	m.add(diskshare.Awaited, 512<<10, 0)
+	m.run(10 * time.Second)
+	m.rate, m.hiccups = 125e6, 0 // as when only the reads go on, of a disk that caps reads and writes apart
+	m.run(20 * time.Second)
+	require.LessOrEqual(t, m.quietP99(), 30*time.Millisecond)
+}
+
 func TestATenantThatOnlySlowsItselfIsLeftAlone(t *testing.T) {
 	m := newMachine(cloudDisk)
 	m.users = nil

@@ -96,6 +96,8 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Running the full fleet](decisions/full-fleet.md). The first 17,000 real members.
 - [Hot recovery on separate machines](decisions/hot-recovery-at-scale.md). The first hot recoveries on separate machines.
 - [What broke at 2 and 8 GB](decisions/real-sizes.md). The first databases of 2 and 8 GB.
+- [Aged databases on many hosts](decisions/aged-databases-on-many-hosts.md). Three runs with cold files and little memory, and what held the copies back.
+- [A quarter of the fleet, after the work on starved hosts](decisions/a-quarter-on-starved-hosts.md). Whether needless recoveries and moving mirrors are gone.
 - [The storm at real sizes, and the full fleet](decisions/the-real-sizes.md). `storm-real` and `harborline`, every run.
 - [Where the time goes in release 0.1](decisions/where-the-time-goes-in-0.1.md). The full fleet and real sizes, phase by phase, beside the hardware's limit.
 - [Where the time goes with wills](decisions/where-the-time-goes-with-wills.md). A run of the full fleet on starved VMs that was not valid, its phases, and what stands in the way.

@@ -16,7 +16,7 @@ All runs were on 32-core AMD EPYC VMs with one virtual disk, which has one queue
 
 So a lack of CPU does little by itself. It harms the disk, which went from 19,000 write requests a second to between 5,000 and 10,000 under both builds. We infer that every sync waits whenever the core that has the queue's work is away.
 
-The suspects were counted in the logs. In the 20 s of the first row, no member stepped aside, and clients were moved eight times after the first outage. In memory, where nothing jammed, members stepped aside 32 times. In the second row the gateway moved clients 263 times, against 78 for release 0.1, but the disk was just as slow under both.
+The suspects were counted in the logs. In the first row's run of 6057f414, members stepped aside twice at most, and clients were moved eight times after the first outage. In memory, where nothing jammed, members stepped aside 32 times. In the second row the gateway moved clients 263 times, against 78 for release 0.1, but the disk was just as slow under both.
 
 ## What the disk is asked for
 
@@ -33,7 +33,7 @@ These come from the kernel's trace of block requests, each given to the file tha
 
 The disk's best was about 31,000 requests a second, and it turned slow at about 25,000. **The traffic alone takes three quarters of that, and the repair takes the rest.** With half of the members dead, the logs sync as often as before, because a mirrored voter can't answer a poll, so each read becomes an entry.
 
-The disk then stays slow because it delivers less once it is full. A request takes 2 ms where it took 0.3. The members use 14 cores where they used 7. In one profile, 3 more cores were spinning in the kernel's write-back throttle and its flush queue, and about 2 more in Go's scheduler. The jam ends when the repair or the loss of CPU does: it was over within a few seconds in a run where the CPU was given back.
+The disk then stays slow because it delivers less once it is full. A request takes 2 ms where it took 0.3. The members use 14 cores where they used 7. In profiles of the jam, about 3 cores of the members and agents were spinning in the kernel's write-back throttle and its flush queue. Go's scheduler took 2.2 cores in the members, against 0.6 at rest. The jam ends when the repair or the loss of CPU does: it was over within a few seconds in a run where the CPU was given back.
 
 ## What was tried
 
@@ -43,7 +43,7 @@ The disk then stays slow because it delivers less once it is full. A request tak
 | No second core for a member whose disk is slow, and no collection afterwards | The members used 12.5 cores in the jam in place of 14.5. But the p99 where quorum was kept was 6.1 s against 0.6, in one run each | No |
 | A poll waits up to 100 ms for its shortlist, in place of 10 | One whole storm had 0.69 s against 31 s, but the host withheld twice as much in the second. It can save a tenth of the syncs at most | No. It is worth a fair trial |
 
-We found no way for a process to leave the inode out of a sync on this file system. Every write sets the time in it, and only the mount option `lazytime` stops that.
+We found no way for a process to leave the inode out of a sync on this file system. Every write sets the time in it. The mount option `lazytime` should stop that, but it is the host's to set, and we did not try it.
 
 ## The first outage
 
@@ -56,7 +56,7 @@ We marked each step with the wall clock, since a will's timeline counts from whe
 
 No step is large. In memory the target of 0.3 s is just met, so the disk is what stands in its way. Three things make the tail:
 
-- **Clients on the survivor that is not the heir** were the slowest cluster in four runs of six. There were two to four such clusters, and they took 100 ms or more beyond the heir's opening. [The planner and the gateway break their tie in the same way](an-heirs-path.md#the-second-survivor), but neither looks again once a client or a will has moved. We did not find which had moved. Making the will again where the calls are is the next thing to try.
+- **Clients on the survivor that is not the heir** were the slowest cluster in four runs of six. There were two to four such clusters, and they took 100 ms or more beyond the heir's opening. [The planner and the gateway break their tie in the same way](an-heirs-path.md#the-second-survivor), but neither looks again once a client or a will has moved. We looked at seven such clusters in later runs. The heir was always the one that the tie names. In four, the other survivor had been elected while the data was loaded, and the gateway prefers a leader. In three, the client had been given the other survivor for some passing reason, and had stayed. A trial in which the gateway invited those back had none in three runs, against six, one and none. But it would also follow a new leader away from the heir, so we left it out. The gateway should be told who the heir is, or the will should be made again where the clients are.
 - **A standby that is aligned late** cost one to three clusters 60 to 100 ms in most runs. We did not trace that.
 - **The writes that waited take two saves,** since Raft saves the first by itself. An outage lasts until the oldest is answered, which came 10 to 95 ms after the first answer.
 

@@ -236,6 +236,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [A check from outside](decisions/independent-check.md). Promises checked by a model that wrote none of the code.
 - [A check of polls, verdicts and writes that are proposed again](decisions/a-check-of-polls-and-verdicts.md). The same, for reads with no commit and quick verdicts.
 - [A check of offers, backlogs and streamed copies](decisions/a-check-of-offers-and-backlogs.md). The same again, with a review of the tests that were changed.
+- [A check of heirs, branches, rotations and rollouts](decisions/a-check-of-heirs-branches-and-rotations.md). The same, with heirs that die unrecorded, claims back and forth, and retired certificates.
 - [A check of the key store and of admission](decisions/a-check-of-the-key-store-and-admission.md). A twin of stock etcd, real power cuts and floods, and the two faults that they found.
 - [A review of changed tests](decisions/a-review-of-changed-tests.md). Which tests became looser as bugs were fixed.
 - [A second review of changed tests](decisions/a-second-review-of-changed-tests.md). The same, for later fixes.

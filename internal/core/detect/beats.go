@@ -111,7 +111,9 @@ type silence struct {
 func (j *Judge) chooseBeaters(now time.Time, racks map[fleet.Place]*rack) {
 	j.listening.Lock()
 	defer j.listening.Unlock()
-	if now.Sub(j.beats.chosen) >= Timeout || len(j.beats.from) == 0 {
+	// A new choice would forget a place whose machines are silent by now, and with it a finding that still lacks its verdict.
+	pending := len(j.findings.own) > 0 && len(j.Down()) == 0
+	if now.Sub(j.beats.chosen) >= Timeout && !pending || len(j.beats.from) == 0 {
 		j.beats.chosen = now
 		j.beats.choose(racks, j.entry)
 	}

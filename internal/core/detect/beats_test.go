@@ -313,3 +313,19 @@ func TestOnlyAnOperatorThatFellWithAPlaceIsDown(t *testing.T) {
 	f.requireFastVerdict(t, "zone/z0", "z0")
 	assert.Equal(t, []fleet.OperatorID{"z1op"}, f.judges[2].Agreeing())
 }
+
+// The takeover of the ledger makes the last operator a majority, and takes about as long as machines take to count as silent.
+func TestAFindingWaitsForTheLastOperatorToTakeTheLedgerOver(t *testing.T) {
+	for lead := time.Duration(0); lead < Timeout; lead += Beat {
+		f := newBeating(2, 2, 2)
+		f.pass(lead)
+		f.stopped = named("z0", "z2op")
+		early, _ := f.pass(Timeout)
+		for _, site := range f.sites[:4] {
+			require.True(t, f.judges[1].Probed(site.Machine, f.now.Add(-Beat), f.now, NoAnswer), "it falls silent")
+		}
+		late, _ := f.pass(DownLife - Timeout)
+		require.Empty(t, append(early, late...))
+		require.Contains(t, f.judges[1].Agree(f.now, 1).Paths(), "zone/z0", lead)
+	}
+}

@@ -123,7 +123,15 @@ func (s *Store) ReplaceLeader(ctx context.Context, gone func(fleet.OperatorID) b
 			_ = node.Step(ctx, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: new(status.ID), To: new(status.ID), Term: new(status.GetTerm())})
 		}
 		if advice.Campaign {
-			_ = node.Campaign(ctx)
+			campaign(ctx, node)
 		}
+	}
+}
+
+// campaign asks for pre-votes, unless the replica is still replaying its log. Raft first reads the entries that it has not seen
+// applied, and panics if etcd has compacted one by then. etcd compacts the very first entry at once, and keeps catchUpEntries.
+func campaign(ctx context.Context, node raft.Node) {
+	if s := node.Status(); s.Applied > 0 && s.GetCommit() < s.Applied+catchUpEntries {
+		_ = node.Campaign(ctx) // the time-out is still there
 	}
 }

@@ -31,7 +31,7 @@ A new member needs the turn on its own machine and on those of its cluster's vot
 
 The seeded simulation found a deadlock in the first version, in two of 600 seeds. An empty joiner had started and so held the turn. It waited for a sibling that had the data, and that one waited for the turn. Joiners that have data now go first.
 
-That mended one case and not its kind. A fleet test later found a lone voter that had waited two minutes for its second, and would have waited fifteen. Its learner's machine had died, so the learner had to start again elsewhere. A joiner that was running held the turn, and waited for the learner's place. A joiner that runs now holds no turn while its cluster has a learner or a moved voter, and a lone voter's learner never waits. The rule to keep is that whoever holds a turn must depend on nobody who waits for one. The fault needs a busy host and a second death in the middle of a repair, and the seeds had not met it.
+That mended one case and not its kind. A fleet test later found a lone voter that had waited two minutes for its second, and would have waited fifteen. Its learner's machine had died, so the learner had to start again elsewhere. A joiner that was running held the turn, and waited for the learner's place. A lone voter's learner now never waits. Our first fix took the turn from a running joiner only while its cluster had a learner or a moved voter. That was again one case: within the hour another fleet test had a joiner that could not be added, and it held up the repairs of other clusters. So a joiner that runs now holds no turn at all. It is idle or taking a copy, and copies have their own queue. The price is that the next member may start during that copy, once its own wait is over. We have not measured what that costs clients. The fault needs a busy host and a second death in the middle of a repair, and the seeds had not met it.
 
 ## Overload in the simulation
 

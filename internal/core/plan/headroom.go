@@ -63,19 +63,15 @@ func Newcomers(c *fleet.Cluster, find func(fleet.VolumeID) fleet.MachineID, sigh
 		commit = max(commit, sight(m.Machine, m.Volume).Floor.Commit.Index)
 	}
 	alone := !slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Role == fleet.Learner }) && survey.Voters == 1
-	// A joiner that runs may be waiting for the learner's place, or for a voter to be back. If it kept the turn meanwhile,
-	// it would wait for a member that waits for it.
-	unsettled := slices.ContainsFunc(c.Members, func(m fleet.Member) bool {
-		return m.Role == fleet.Learner || m.Role == fleet.Voter && m.Machine != find(m.Volume)
-	})
 	var warm []headroom.Newcomer
 	for _, m := range c.Members {
 		at := find(m.Volume)
 		seen := sight(at, m.Volume)
 		// A learner that has caught up may stay one for long, and a voter that restarts in place adds nothing.
 		settled := m.Role == fleet.Learner && seen.Floor.Commit.Index+catchUpSlack >= commit || m.Role == fleet.Voter && (seen.Serving || m.Machine == at)
-		queued := m.Role == fleet.Joining && seen.Running && unsettled
-		if settled || queued || m.Evict != nil || !seen.Known || seen.Volume == "" || seen.Fault != "" {
+		// A joiner that runs may wait for long, and even for a member that waits for its turn. Its copy has a queue of its own.
+		started := m.Role == fleet.Joining && seen.Running
+		if settled || started || m.Evict != nil || !seen.Known || seen.Volume == "" || seen.Fault != "" {
 			continue
 		}
 		all = append(all, headroom.Newcomer{
@@ -86,7 +82,7 @@ func Newcomers(c *fleet.Cluster, find func(fleet.VolumeID) fleet.MachineID, sigh
 			warm = append(warm, all[len(all)-1])
 		}
 	}
-	// An empty joiner waits for one that has the data (nextLearner), so it must not be ahead of that one in the line.
+	// An empty joiner waits for one that has the data (nextLearner), so it need not start before that one.
 	if len(warm) > 0 {
 		return warm
 	}

@@ -107,3 +107,19 @@ func TestAJoinerKeepsNoTurnFromAMemberThatItWaitsFor(t *testing.T) {
 		require.Equal(t, vol(3), line[machineID(1)].Turn, role)
 	}
 }
+
+func TestAJoinerThatCannotBeAddedHoldsUpNoOtherCluster(t *testing.T) {
+	s := healthy(2)
+	s.add(fleet.Joining)
+	sight := func(_ fleet.MachineID, v fleet.VolumeID) detect.Sighting {
+		hint := message.VolumeHint{Volume: v, Running: true, Serving: v != vol(3)}
+		if m := s.Cluster.Member(v); m != nil {
+			hint.Member = m.ID
+		}
+		return detect.Sighting{Known: true, VolumeHint: hint}
+	}
+	line, other := headroom.Line{}, headroom.Newcomer{Volume: "other", Machines: []fleet.MachineID{machineID(1)}, Voters: 2}
+	line.Note(machineID(1), "neighbour", headroom.Busy)
+	line.Admit(append(Newcomers(&s.Cluster, func(v fleet.VolumeID) fleet.MachineID { return s.Volumes[v].Where.Machine }, sight), other))
+	require.Equal(t, other.Volume, line[machineID(1)].Turn)
+}

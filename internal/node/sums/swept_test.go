@@ -41,7 +41,10 @@ func TestTheKeysThatACompactionWillLeaveAreKnownWhileItRuns(t *testing.T) {
 		require.Nil(t, db.KeysThrough(through))
 		got := db.KeysOnceSwept(through, func(at fleet.Revision, visit func(rows.Row)) {
 			s.compact(int64(at) + 1) // as a tenant does who compacts more often than this takes
-			for _, e := range s.entriesAsOf(at) {
+			entries := s.entriesAsOf(at)
+			db.Table.mu.RLock() // the compaction is deleting rows
+			defer db.Table.mu.RUnlock()
+			for _, e := range entries {
 				if r, _ := db.keys.find(keyRow{revision: e.Revision, part: e.Part}); e.Revision < at {
 					visit(rows.Row{Place: e.Place, Sum: uint32(r.checksum)})
 				}

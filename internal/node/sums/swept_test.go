@@ -42,8 +42,8 @@ func TestTheKeysThatACompactionWillLeaveAreKnownWhileItRuns(t *testing.T) {
 		got := db.KeysOnceSwept(through, func(at fleet.Revision, visit func(rows.Row)) {
 			s.compact(int64(at) + 1) // as a tenant does who compacts more often than this takes
 			entries := s.entriesAsOf(at)
-			db.Table.mu.RLock() // the compaction is deleting rows
-			defer db.Table.mu.RUnlock()
+			db.mu.RLock() // the compaction is deleting rows
+			defer db.mu.RUnlock()
 			for _, e := range entries {
 				if r, _ := db.keys.find(keyRow{revision: e.Revision, part: e.Part}); e.Revision < at {
 					visit(rows.Row{Place: e.Place, Sum: uint32(r.checksum)})

@@ -2,7 +2,7 @@
 
 **The problem.** Wills made the storm's first outage shorter, but its later waits seemed to have grown. The p99 of the clusters that kept their quorum was 7 and 11 s in two shortened storms. In two whole ones, writes took 1.5 s before the fault and stayed slow for minutes, while the members and their clients used 22 cores in place of 13.6. Commit 2606dc8d had not done that in its few runs. So we suspected a new loop that adds work when a machine is slow: members that step aside, moves of clients, early elections, or the disk's budget.
 
-**That guess was wrong. Release 0.1 jams in the same way, and the cause is the one disk that all 510 members share.** It is not mended.
+**No such loop starts the jam. Release 0.1 jams too, and the cause is the one disk that all 510 members share.** It is not mended.
 
 ## How we knew
 
@@ -61,6 +61,14 @@ No step is large. In memory the target of 0.3 s is just met, so the disk is what
 - **The writes that waited take two saves,** since Raft saves the first by itself. An outage lasts until the oldest is answered, which came 10 to 95 ms after the first answer.
 
 The commit "Save the writes that waited for a recovery together" gathers those into one save, and the next one takes that out again. In three calm pairs of runs, the medians were 292, 288 and 299 ms with it, and 304, 306 and 304 without. The p99 was 376, 408 and 382 ms with it, and 386, 413 and 355 without. The wait for a second save had mostly gone, but other causes set the p99. It may pay once those are mended.
+
+## Whole storms against release 0.1
+
+[The manual](../../docs/reference/performance.md#the-storm) has three runs of each build. The VM had passed a check of 4 s for withheld CPU, but lost 4 to 9 cores from the middle of the fourth run on. So commit 596dacb4 has one valid run, at 0.49 s, and release 0.1 has two calm ones at 0.45 s. In that one run the median cluster took 94 ms from its seals to its first commit, where most shortened storms took 40 to 70. We don't know why.
+
+**It remains open whether 596dacb4 bears a starved host worse.** With about 7 cores withheld, release 0.1 kept its disk at 18,000 requests a second, moved one cluster's clients in the repair, and failed 34 requests. With 6.5 withheld, 596dacb4 was down to 14,000, and its gateway moved clients 188 times before the fault and 121 times in the repair. That is one run each, and release 0.1 began its own with less withheld. But those moves may add to a jam that they did not start, so they are the first thing to switch off in a further trial.
+
+On another VM, `storm-zonal` and `two-zones` ran once on release 0.1 and on commit 13dce172, and `storm` and `storm-crowd` once on the latter. The host withheld 6 to 20 cores nearly throughout. Five runs were ended after 200 s with no verdict, and the crowd's was invalid, though it lost no write. None gives a figure.
 
 ## What follows
 

@@ -22,9 +22,19 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// meter returns what reads one of the member's metrics, or sums those of one name.
+// meter returns what reads one of the member's metrics, or sums those of one name. It connects at once, since a handshake
+// has little time, and would otherwise compete with those of the crowd that the test wants to watch.
 func (p *process) meter(name string) func() float64 {
 	viewer := rpc.NewClient(p.c.issue(pki.Viewer, "test"), pki.Member)
+	eventually(p.c.t, func() error {
+		reply, err := viewer.Get("https://" + p.Address.Control + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer reply.Body.Close()
+		_, err = io.Copy(io.Discard, reply.Body)
+		return err
+	})
 	return func() float64 { return p.metric(viewer, name) }
 }
 

@@ -116,7 +116,7 @@ func (n *node) stop() {
 		n.etcd.Server.HardStop()
 		n.etcd.Close()
 		n.etcd = nil
-		n.awaitUnlocked()
+		awaitUnlocked(n.t, n.dir)
 		n.awaitPortsFree()
 	}
 }
@@ -132,8 +132,8 @@ func (n *node) awaitPortsFree() {
 }
 
 // awaitUnlocked follows the closing of a log. A child that another test is forking shares its lock until it executes its program.
-func (n *node) awaitUnlocked() {
-	require.Eventually(n.t, func() bool { locked, _ := logLocked(walfile.Locate(n.dir)); return !locked }, patience, time.Millisecond)
+func awaitUnlocked(t testing.TB, dir string) {
+	require.Eventually(t, func() bool { locked, _ := logLocked(walfile.Locate(dir)); return !locked }, patience, time.Millisecond)
 }
 
 // eventually repeats a call that an election may interrupt.

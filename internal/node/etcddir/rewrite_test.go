@@ -43,7 +43,7 @@ func (n *node) appendTail(entries ...*raftpb.Entry) *fleet.Disk {
 	}
 	require.NoError(n.t, w.Save(state, entries))
 	require.NoError(n.t, w.Close())
-	n.awaitUnlocked()
+	awaitUnlocked(n.t, n.dir)
 	return n.read()
 }
 

@@ -43,6 +43,7 @@ func synthetic(t testing.TB, applied uint64, write func(*script)) string {
 	log.SetUnsafeNoFsync()
 	write(&script{t, log})
 	require.NoError(t, log.Close())
+	awaitUnlocked(t, dir)
 	return dir
 }
 

@@ -31,6 +31,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/lab/slow"
+	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/pki"
 )
@@ -305,25 +306,49 @@ func TestADetachedMajorityRefusesEachKindOfCall(t *testing.T) {
 	}
 }
 
+// stoppedWithATail returns a cluster whose followers are dead, and whose leader is stopped with that many puts in its log.
+// A leader gives up a second after it lost its followers, and on a starved host the puts may not have reached it by then.
+// Such a cluster is of no use, so another is made.
+func stoppedWithATail(t *testing.T, tail int) (*cluster, []*process, <-chan error) {
+	for range 20 {
+		c, members := whole(t)
+		leader := members[0]
+		kv := pb.NewKVClient(leader.dial(c.tenant))
+		require.NoError(t, errOf(kv.Put(c.context(), &pb.PutRequest{Key: key})))
+		committed := leader.state().Commit
+		for _, p := range members[1:] {
+			p.kill()
+		}
+		results := make(chan error, tail)
+		for range tail {
+			go func() { results <- errOf(kv.Put(c.context(), &pb.PutRequest{Key: []byte("tail")})) }()
+		}
+		if pace.Poll(c.contextFor(time.Second), func() (bool, error) {
+			logged := 0
+			return leader.loggedAt(committed, func(r *pb.InternalRaftRequest) bool {
+				if string(r.GetPut().GetKey()) == "tail" {
+					logged++
+				}
+				return logged == tail
+			}) != 0, nil
+		}) == nil {
+			leader.signal(syscall.SIGSTOP)
+			return c, members, results
+		}
+		leader.kill()
+	}
+	t.Fatal("no leader logged the puts before it gave up")
+	return nil, nil, nil
+}
+
 // The new leader's heartbeat tells the old process to commit as far as its successor has got, and
 // Raft believes it without comparing logs. The old process keeps its disk here, so that it lives to answer.
 func TestAMovedLeadersOldProcessAcknowledgesNoneOfItsTail(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	c, members := whole(t)
-	old, rest := members[0], members[1:]
-	kv := pb.NewKVClient(old.dial(c.tenant))
-	require.NoError(t, errOf(kv.Put(c.context(), &pb.PutRequest{Key: key})))
-	for _, p := range rest {
-		p.kill()
-	}
 	const tail = 100
-	results := make(chan error, tail)
-	for range tail {
-		go func() { results <- errOf(kv.Put(c.context(), &pb.PutRequest{Key: []byte("tail")})) }()
-	}
-	time.Sleep(300 * time.Millisecond)
-	old.signal(syscall.SIGSTOP)
+	c, members, results := stoppedWithATail(t, tail)
+	old, rest := members[0], members[1:]
 
 	successor := &process{c: c, Config: old.Config}
 	successor.Volume, successor.Address = old.Volume+".moved", newAddress()

@@ -53,7 +53,7 @@ func TestARecoveryGoesOnFromAnotherBaseIfItsSourceHasADamagedRow(t *testing.T) {
 fleet: {rebalance: false, mirror: none, clusters: [{name: a, layout: [z0, z0, z1]}]}
 traffic: {writesPerSecond: 50}
 groups: [{name: a, data: 24MB, generation: new}]
-faults: [{at: 5s, do: revive, target: z1}, {do: whole}]
+faults: [{at: 5s, do: revive, target: z1}]
 `)
 	var damaged drill.Member
 	spoil := drill.Step{At: sc.Faults[0].At, Func: func(ctx context.Context, d *drill.Drill) error {
@@ -70,7 +70,17 @@ faults: [{at: 5s, do: revive, target: z1}, {do: whole}]
 		return errors.Join(err, kill(ctx, d, lagging), put(ctx, d.Client(only), "canary"), kill(ctx, d, lost, damaged),
 			disk.Empty(lost.Dir), drill.WrongValue.Apply(damaged.Dir), killMachines(ctx, d, sim.Keep, all...))
 	}}
-	sc.Faults = slices.Concat([]drill.Step{spoil}, sc.Faults, []drill.Step{expectKeys(only, "canary", 1), {Func: func(ctx context.Context, d *drill.Drill) error {
+	// The cluster can be at full size before anything has read the row, so the fault is over only when that volume has left.
+	found := drill.Step{Func: func(ctx context.Context, d *drill.Drill) error {
+		return await(ctx, 250*time.Millisecond, func() error {
+			record, err := d.Record(ctx, only)
+			if slices.ContainsFunc(record.Members, func(m fleet.Member) bool { return m.Volume == damaged.Volume }) {
+				return fmt.Errorf("%s has a damaged row, and is still a member's volume", damaged.Volume)
+			}
+			return err
+		})
+	}}
+	sc.Faults = slices.Concat([]drill.Step{spoil}, sc.Faults, []drill.Step{found, {Do: drill.AwaitWhole}, expectKeys(only, "canary", 1), {Func: func(ctx context.Context, d *drill.Drill) error {
 		all, err := certificates(ctx, d, only)
 		if err == nil && (len(all) < 2 || all[1].Origin.Source != damaged.Volume) {
 			err = fmt.Errorf("the first recovery did not begin from %s: %+v", damaged.Volume, all)

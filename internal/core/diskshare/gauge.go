@@ -48,8 +48,9 @@ type Gauge struct {
 	// limit below the rate of the one before.
 	delivered   Rate
 	failedCures int
-	// Until distrustTo, a jam only renews the limit.
+	// Until distrustTo, a jam only renews the limit, at the assumed capacity.
 	distrustTo time.Duration
+	assumed    Rate
 	// best is the highest rate over a whole second, fading. second is the one that is being measured.
 	best   Rate
 	second span
@@ -80,6 +81,8 @@ type Period struct {
 	Pressing Rate
 	// Paced is set if the heaviest user goes at the pace of its share (see Keeps).
 	Paced bool
+	// together is set for the gauge of reads and writes together.
+	together bool
 }
 
 // Keeps reports whether a user goes at about the pace of its share. One that gets much less is held back by something else,
@@ -120,11 +123,14 @@ func (g Gauge) After(now time.Duration, p Period) Gauge {
 	}
 	g.delivered = delivered
 	if g.failedCures >= mostCures && now >= g.distrustTo {
-		g.distrustTo = now + distrustFor
+		// A real jam will not be heeded meanwhile, so the disk is kept well under its best.
+		g.distrustTo, g.assumed = now+distrustFor, max(g.best/2, commonDisk)
+		if p.together { // each way has its own gauge for that
+			g.assumed = max(g.best, commonDisk)
+		}
 	}
 	if now < g.distrustTo {
-		// A real jam would not be heeded meanwhile. A disk that caps reads and writes apart jams at half of its best.
-		g.capacity, g.met, g.untried, g.failedCures = max(g.best/2, commonDisk), now, false, 0
+		g.capacity, g.met, g.untried, g.failedCures = g.assumed, now, false, 0
 		return g
 	}
 	// A disk delivers less than it can if the stalls have another cause. So its best second is believed at first, and

@@ -65,7 +65,9 @@ const (
 // Use is what one user has lately taken.
 type Use struct {
 	Class Class
-	Rate  Rate
+	Way   Way
+	// Share is the one under which Rate was measured.
+	Rate, Share Rate
 }
 
 // Shares has the most that one user of each class may take.
@@ -73,14 +75,14 @@ type Shares [classes]Rate
 
 // Divide shares a disk out. Whoever uses less than its share keeps all of that, and the others divide the rest by their weights.
 // So a tenant's ordinary writes have the first claim. Standing work gets only its least share while a job that somebody
-// waits for is busy. before has the shares under which the uses were measured.
-func Divide(disk Disk, uses []Use, before Shares) (shares Shares) {
+// waits for is busy.
+func Divide(disk Disk, uses []Use) (shares Shares) {
 	var all, standing []demand
 	var standingWants float64
 	var awaited Rate
 	for _, u := range uses {
 		d := demand{u.Class, float64(u.Rate)}
-		if share := before[u.Class]; share > 0 && d.wants >= eager*float64(share) {
+		if u.Share > 0 && d.wants >= eager*float64(u.Share) {
 			d.wants = math.Inf(1)
 		}
 		if u.Class == Standing {

@@ -19,6 +19,7 @@ type Account struct {
 	page  *page
 	owner uint64
 	class diskshare.Class
+	way   diskshare.Way
 
 	mu    sync.Mutex
 	line  *line
@@ -40,8 +41,14 @@ func (p *page) open(class diskshare.Class) *Account {
 	return &Account{page: p, owner: rand.Uint64(), class: class}
 }
 
+// forReads must come before any work.
+func (a *Account) forReads() *Account {
+	a.way = diskshare.Reads
+	return a
+}
+
 // Share is the most that the account may take just now, or zero if there is no limit.
-func (a *Account) Share() diskshare.Rate { return diskshare.Rate(a.page.shares[a.class].Load()) }
+func (a *Account) Share() diskshare.Rate { return diskshare.Rate(a.page.shares[a.way][a.class].Load()) }
 
 // Charge counts work, and never waits.
 func (a *Account) Charge(c diskshare.Cost) { a.charge(c, now()) }
@@ -49,7 +56,7 @@ func (a *Account) Charge(c diskshare.Cost) { a.charge(c, now()) }
 func (a *Account) charge(c diskshare.Cost, at time.Duration) *line {
 	a.mu.Lock()
 	if a.line == nil || a.line.owner.Load() != a.owner {
-		a.line = a.page.claim(a.owner, a.class, at)
+		a.line = a.page.claim(a, at)
 	}
 	l := a.line
 	a.mu.Unlock()
@@ -146,7 +153,13 @@ const (
 // Read begins a reading.
 func Read(class diskshare.Class) *Reading {
 	bytes, _ := Fetched()
-	return &Reading{account: Open(class), fetched: bytes}
+	return &Reading{account: Open(class).forReads(), fetched: bytes}
+}
+
+// ReadDirectly paces a job whose reads bypass the page cache. It returns what must be told of each read beforehand.
+func ReadDirectly(class diskshare.Class) func(bytes int) {
+	account := Open(class).forReads()
+	return func(bytes int) { account.Spend(diskshare.CostOf(int64(bytes), 1)) }
 }
 
 // Fetched returns how many bytes this process has read from disks, and how many of its page faults have needed a read.

@@ -21,7 +21,7 @@ func TestThoseWhoNameOneDirectoryShareOnePage(t *testing.T) {
 	require.NoError(t, err)
 	others, err := attach(t.TempDir())
 	require.NoError(t, err)
-	agents.shares[diskshare.Tenant].Store(7e6)
+	agents.shares[diskshare.Writes][diskshare.Tenant].Store(7e6)
 	require.EqualValues(t, 7e6, members.open(diskshare.Tenant).Share())
 	require.Zero(t, others.open(diskshare.Tenant).Share())
 }

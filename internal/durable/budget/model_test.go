@@ -22,9 +22,15 @@ type cappedDisk struct {
 	slice time.Duration
 	// hiccups is how many times a second it stands still for 50 ms, whatever its load.
 	hiccups float64
+	// apart gives reads and writes a cap each. A sync still waits behind reads, as it does for a file system's own.
+	apart bool
 
+	lanes   [2]lane
+	stillTo time.Duration
+}
+
+type lane struct {
 	allowance diskshare.Cost
-	stillTo   time.Duration
 	queue     []*user
 }
 
@@ -64,6 +70,20 @@ func (m *machine) add(class diskshare.Class, piece diskshare.Cost, every time.Du
 	return u
 }
 
+func (m *machine) addReader(class diskshare.Class, piece diskshare.Cost) *user {
+	u := m.add(class, piece, 0)
+	u.account.forReads()
+	return u
+}
+
+// laneOf has one sync in ten wait for a read.
+func (m *machine) laneOf(u *user) *lane {
+	if m.apart && (u.account.way == diskshare.Reads || u.piece == diskshare.Request && len(u.waits)%10 == 9) {
+		return &m.lanes[1]
+	}
+	return &m.lanes[0]
+}
+
 // run forgets the figures of the run before.
 func (m *machine) run(length time.Duration) {
 	for _, u := range m.users {
@@ -72,7 +92,8 @@ func (m *machine) run(length time.Duration) {
 	for end := m.at + length; m.at < end; m.at += tick {
 		for _, u := range m.users {
 			if u.left == 0 && m.at >= u.due && u.account.pacer.Owed(m.at) == 0 {
-				u.left, u.began, u.due, m.queue = u.piece, m.at, m.at+u.every, append(m.queue, u)
+				l := m.laneOf(u)
+				u.left, u.began, u.due, l.queue = u.piece, m.at, m.at+u.every, append(l.queue, u)
 				u.account.charge(u.piece/2, m.at)
 				u.account.pacer.Spend(u.piece, u.account.Share(), m.at)
 			}
@@ -82,19 +103,22 @@ func (m *machine) run(length time.Duration) {
 }
 
 func (m *machine) serve() {
-	if m.at%m.slice == 0 {
-		m.allowance = diskshare.Cost(float64(m.rate) * m.slice.Seconds())
-	}
 	if m.random.Float64() < m.hiccups*tick.Seconds() {
 		m.stillTo = m.at + 50*time.Millisecond
 	}
-	for len(m.queue) > 0 && m.allowance > 0 && m.at >= m.stillTo {
-		u := m.queue[0]
-		served := min(u.left, m.allowance)
-		if u.left, m.allowance = u.left-served, m.allowance-served; u.left == 0 {
-			took := m.at + tick - u.began
-			m.queue, u.moved, u.waits = m.queue[1:], u.moved+u.piece, append(u.waits, took)
-			u.account.synced(int64(u.piece), took, m.at)
+	for i := range m.lanes {
+		l := &m.lanes[i]
+		if m.at%m.slice == 0 {
+			l.allowance = diskshare.Cost(float64(m.rate) * m.slice.Seconds())
+		}
+		for len(l.queue) > 0 && l.allowance > 0 && m.at >= m.stillTo {
+			u := l.queue[0]
+			served := min(u.left, l.allowance)
+			if u.left, l.allowance = u.left-served, l.allowance-served; u.left == 0 {
+				took := m.at + tick - u.began
+				l.queue, u.moved, u.waits = l.queue[1:], u.moved+u.piece, append(u.waits, took)
+				u.account.synced(int64(u.piece), took, m.at)
+			}
 		}
 	}
 }

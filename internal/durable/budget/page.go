@@ -29,24 +29,24 @@ const (
 	lines, idleAfter = 256, 3 * time.Second
 	// linkName is a symbolic link in the machine's directory, whose target names the page. Programs that lay the page out
 	// differently must use different names.
-	linkName = "disk-budget.1"
+	linkName = "disk-budget.2"
 )
 
 // page has no pointers, since it is not in Go's memory.
 type page struct {
 	// token tells this page from other memory that has been given the same ID.
 	token uint64
-	// closed is when the last period was. Whoever moves it on may use gauge, and each line's rate.
+	// closed is when the last period was. Whoever moves it on may use gauges, and each line's rate.
 	closed atomic.Int64
-	gauge  diskshare.Gauge
-	shares [len(diskshare.Shares{})]atomic.Int64
+	gauges diskshare.Gauges
+	shares [diskshare.Ways][len(diskshare.Shares{})]atomic.Int64
 	lines  [lines]line
 }
 
 // line is one account's part of the page.
 type line struct {
-	owner atomic.Uint64
-	class atomic.Int64
+	owner      atomic.Uint64
+	class, way atomic.Int64
 	// used is when it was last charged. cost and stalled are of the current period.
 	used, cost atomic.Int64
 	stalled    atomic.Bool
@@ -132,16 +132,17 @@ func find(link string) *page {
 func (l *line) idle(at time.Duration) bool { return at-time.Duration(l.used.Load()) > idleAfter }
 
 // claim returns a free line. If there is none, the account is counted together with another.
-func (p *page) claim(owner uint64, class diskshare.Class, at time.Duration) *line {
+func (p *page) claim(a *Account, at time.Duration) *line {
 	for i := range p.lines {
 		l := &p.lines[i]
 		if used := l.used.Load(); l.idle(at) && l.used.CompareAndSwap(used, int64(at)) {
-			l.owner.Store(owner)
-			l.class.Store(int64(class))
+			l.owner.Store(a.owner)
+			l.class.Store(int64(a.class))
+			l.way.Store(int64(a.way))
 			return l
 		}
 	}
-	return &p.lines[owner%lines]
+	return &p.lines[a.owner%lines]
 }
 
 // closePeriod works the shares out anew, if that is due and nobody else has begun to.
@@ -151,22 +152,24 @@ func (p *page) closePeriod(at time.Duration) {
 	if length < period || !p.closed.CompareAndSwap(last, int64(at)) {
 		return
 	}
-	var done diskshare.Cost
+	var done [diskshare.Ways]diskshare.Cost
+	var byWay [diskshare.Ways]diskshare.Rate
 	var victim, pressing diskshare.Rate
 	var heaviest diskshare.Use
-	var byClass, before diskshare.Shares
+	var byClass diskshare.Shares
 	uses, stalled := make([]diskshare.Use, 0, 64), false
 	for i := range p.lines {
 		l := &p.lines[i]
 		if l.rate == 0 && l.cost.Load() == 0 {
 			continue
 		}
-		cost, class := diskshare.Cost(l.cost.Swap(0)), diskshare.Class(l.class.Load())
+		cost, class, way := diskshare.Cost(l.cost.Swap(0)), diskshare.Class(l.class.Load()), diskshare.Way(l.way.Load())
 		l.rate += diskshare.Rate(float64(diskshare.RateOf(cost, length)-l.rate) * min(length.Seconds()/smoothing.Seconds(), 1))
 		if l.idle(at) {
 			l.rate = 0
 		}
-		done, uses = done+cost, append(uses, diskshare.Use{Class: class, Rate: l.rate})
+		done[way], byWay[way] = done[way]+cost, byWay[way]+l.rate
+		uses = append(uses, diskshare.Use{Class: class, Way: way, Rate: l.rate, Share: diskshare.Rate(p.shares[way][class].Load())})
 		if l.rate > heaviest.Rate {
 			heaviest = uses[len(uses)-1]
 		}
@@ -179,14 +182,11 @@ func (p *page) closePeriod(at time.Duration) {
 			stalled, victim = true, tenants
 		}
 	}
-	for class := range before {
-		before[class] = diskshare.Rate(p.shares[class].Load())
-	}
 	blamed := diskshare.Blames(victim, max(pressing, byClass[diskshare.Standing]))
-	p.gauge = p.gauge.After(at, diskshare.Period{
-		Done: done, Stalled: stalled && blamed, Pressing: pressing, Paced: diskshare.Keeps(heaviest.Rate, before[heaviest.Class]),
-	})
-	for class, share := range diskshare.Divide(p.gauge.Disk(at), uses, before) {
-		p.shares[class].Store(int64(share))
+	p.gauges = p.gauges.After(at, diskshare.Period{Stalled: stalled && blamed, Pressing: pressing, Paced: diskshare.Keeps(heaviest.Rate, heaviest.Share)}, done, byWay)
+	for way, shares := range p.gauges.Divide(at, uses) {
+		for class, share := range shares {
+			p.shares[way][class].Store(int64(share))
+		}
 	}
 }

@@ -17,6 +17,8 @@ type booked struct {
 	coming, going room.Need
 	// seated are the new members for which the machine has been picked. They have no volume yet, so they can still go elsewhere.
 	seated []Seated
+	// sends is set if it has a voter whose cluster awaits a large copy.
+	sends bool
 }
 
 // Seated is a new member that has a seat on record, and no volume yet.
@@ -42,6 +44,7 @@ func (b Bookings) Count(c *fleet.Cluster, find func(fleet.VolumeID) (fleet.Machi
 		return held
 	})
 	whole := room.ForMember(size)
+	awaitsLarge := whole.Large() && slices.ContainsFunc(c.Members, func(m fleet.Member) bool { return m.Role != fleet.Voter && m.Former == 0 })
 	for _, m := range c.Members {
 		switch at, held := find(m.Volume); {
 		case m.Evict != nil:
@@ -54,6 +57,10 @@ func (b Bookings) Count(c *fleet.Cluster, find func(fleet.VolumeID) (fleet.Machi
 			b.add(at, whole, room.Need{})
 		case m.Role != fleet.Voter && m.Former == 0:
 			b.add(at, whole.Beyond(room.ForMember(held)), room.Need{})
+		case m.Role == fleet.Voter && awaitsLarge:
+			source := b[at]
+			source.sends = true
+			b[at] = source
 		}
 	}
 	for _, r := range c.Retired {

@@ -43,7 +43,10 @@ func (p *planner) fillJoiners(quorum message.MemberState, class admission.Class)
 		return
 	}
 	received := func(m fleet.Member) int64 { return p.Volumes[m.Volume].Member.Bytes >> 20 }
-	first := slices.MaxFunc(waiting, func(a, b fleet.Member) int { return cmp.Compare(received(a), received(b)) })
+	coming := func(m fleet.Member) int64 { return p.Machines[p.machineOf(m)].Room.Coming.Disk }
+	first := slices.MaxFunc(waiting, func(a, b fleet.Member) int { // until one has begun, it is the one with the least to wait for
+		return cmp.Or(cmp.Compare(received(a), received(b)), cmp.Compare(coming(b), coming(a)))
+	})
 	for _, m := range waiting {
 		request, class := &message.FillRequest{Identity: p.Cluster.Identity(m), Sources: sources, Urgent: urgent && m.ID == first.ID}, class
 		request.AnyOrder = p.Policy.Version >= fleet.Version02

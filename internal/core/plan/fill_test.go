@@ -77,6 +77,19 @@ func TestALoneVoterSendsOneUrgentCopyFirst(t *testing.T) {
 	require.False(t, second[0].Fill.Urgent)
 }
 
+func TestALoneVotersSecondDatabaseGoesWhereItWaitsLeast(t *testing.T) {
+	for _, behind := range []int{2, 3} {
+		s := growing(1)
+		id := s.Volumes[vol(behind)].Where.Machine
+		machine := s.Machines[id]
+		machine.Room.Coming.Disk = 11 * gib
+		s.Machines[id] = machine
+		first := s.fills()
+		require.Len(t, first, 1)
+		require.Equal(t, vol(5-behind), first[0].Volume)
+	}
+}
+
 func TestAJoinerThatIsPastTheLogTriesTheArchiveBeforeACopy(t *testing.T) {
 	s := growing(3)
 	s.see(4, func(v *Seen) { v.Member.Applied = 4 })

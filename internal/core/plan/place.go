@@ -153,6 +153,9 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 				setbacks++
 			}
 			c.late = due.lateness(machine, asks)
+			if asks.Large() && p.Booked[id].sends {
+				c.sends++
+			}
 			if !machine.Room.Fits(asks.Need, room.Regrowth) { // the copy would take some of the reserve
 				setbacks++
 			}

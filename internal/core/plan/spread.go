@@ -48,7 +48,9 @@ type cost struct {
 	against, doubt int
 	// late is by how many bytes a large copy would end after the others.
 	late int64
-	load int
+	// sends is set if the member's copy is large, and the machine must send such a one. It could not pass the member's on meanwhile.
+	sends int
+	load  int
 }
 
 func (s spread) cost(at fleet.Site, load int) cost {
@@ -59,7 +61,7 @@ func (a cost) compare(b cost) int {
 	return cmp.Or(
 		cmp.Compare(a.sharing, b.sharing), cmp.Compare(a.unwell, b.unwell), cmp.Compare(a.against, b.against),
 		cmp.Compare(a.inZone, b.inZone), cmp.Compare(a.inRack, b.inRack), cmp.Compare(a.doubt, b.doubt),
-		cmp.Compare(a.late, b.late), cmp.Compare(a.load, b.load),
+		cmp.Compare(a.late, b.late), cmp.Compare(a.sends, b.sends), cmp.Compare(a.load, b.load),
 	)
 }
 

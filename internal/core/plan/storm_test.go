@@ -116,6 +116,35 @@ func TestAStormsCopiesAreSpreadEvenlyByTheirBytes(t *testing.T) {
 	}
 }
 
+func TestALargeCopyPrefersAMachineThatHasNoneToSend(t *testing.T) {
+	machines := map[fleet.MachineID]Machine{}
+	for n := range 6 {
+		m := Machine{Machine: scheduling.Machine{ID: machineID(n), Zone: "z", Rack: fleet.Rack(fmt.Sprint("r", n)), Capacity: 39}}
+		m.Room.Disk = room.Disk{Size: 300 * gib, Free: 200 * gib}
+		machines[m.ID] = m
+	}
+	growing := func(name string) (c fleet.Cluster) {
+		c.Phase, c.Opened, c.Spec.Members, c.Origin.Bytes = fleet.Open, 1, 3, 8*gib
+		c.Members = []fleet.Member{{Volume: fleet.NewVolumeID(fleet.ClusterName(name), 4), Role: fleet.Joining, Fresh: true}}
+		return c
+	}
+	for idle := range machines {
+		booked := Bookings{}
+		for id := range machines {
+			other := growing(string(id))
+			if other.Members = append(other.Members, fleet.Member{Volume: "voter", Role: fleet.Voter}); id == idle {
+				other.Members = other.Members[1:] // which needs no copy
+			}
+			booked.Count(&other, func(v fleet.VolumeID) (fleet.MachineID, int64) {
+				return map[fleet.VolumeID]fleet.MachineID{"voter": id}[v], 0
+			})
+		}
+		c := growing("own")
+		p := planner{Observation: Observation{Cluster: c, Machines: machines, Zones: zonesOf(machines), Booked: booked}, next: c.Clone(), bound: map[fleet.VolumeID]fleet.MachineID{}}
+		require.Equal(t, idle, p.choose(c.Members[0]))
+	}
+}
+
 func TestAStormLeavesEveryDiskItsReserve(t *testing.T) {
 	tight := fewLarge
 	tight.machines, tight.free = 12, 14*gib

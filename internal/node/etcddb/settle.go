@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -332,7 +333,7 @@ func (s *Settlement) changeKeys(lg *zap.Logger, be *sums.Backend) error {
 
 // applyTail runs entries through the same chain of appliers as a server, so that permissions,
 // alarms and leases decide each one as they did, or would have, on the lost leader.
-func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *membership.RaftCluster, lessor lease.Lessor, kv mvcc.KV, missing *orphans.Leases) error {
+func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *membership.RaftCluster, lessor lease.Lessor, kv *keystore.Store, missing *orphans.Leases) error {
 	tokens, err := auth.NewTokenProvider(lg, "", nil, 0)
 	if err != nil {
 		return err
@@ -351,12 +352,17 @@ func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		QuotaBackendBytesCfg: -1,
 	})
 	nobody := wait.New()
+	// The doubtful rows will get other revisions, so the saved index must end before them.
+	endIndex := sync.OnceFunc(func() { _ = kv.LastCheckpoint(context.Background()) }) // without it, the member's start reads every row
 	s.Kept.AllRequests = s.doubts(s.Tail.Last.Index)
 	return s.From.Entries(s.Tail, func(e walfile.Entry, _ []byte) error {
 		reached := s.Until != 0 && kv.Rev() >= int64(s.Until)
 		r := Request(e)
 		if r == nil {
 			return nil
+		}
+		if s.doubts(e.Index) {
+			endIndex()
 		}
 		leaveOut := func() { s.Applied, _ = s.Tail.At(min(s.Applied.Index, e.Index-1)) }
 		switch keys.held = reached; {

@@ -13,6 +13,8 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddb"
+	"requorum/internal/node/sums"
+	"requorum/internal/node/walfile"
 )
 
 func swapEntry(key string, modified int64) *pb.InternalRaftRequest {
@@ -56,6 +58,31 @@ func TestWritesThatMayNeverHaveCommittedGetRevisionsThatNobodySaw(t *testing.T) 
 		n.stop()
 		require.NoError(t, Scrub(n.dir))
 		n.start().ready()
+	}
+}
+
+func TestAnOverridesSourceStartsWithoutAScanThoughItsLastRowsWereMoved(t *testing.T) {
+	t.Parallel()
+	n := alone(t, "a")
+	n.put("large", sums.QuickStartAbove>>20+1, 1<<20)
+	n.stop()
+	committed := n.appendTail(putEntry("certain")).Log.Last
+	target := n.target(fleet.AsSource, 2, 2, n.appendTail(putEntry("doubtful"), putEntry("certain")).Log)
+	target.Origin.MinRevision, target.Origin.Committed, target.Origin.After = 1000, committed, 1
+	dir := walfile.Locate(n.become(target).dir)
+
+	table, err := sums.OpenIndexed(dir.DB(), dir.Index())
+	require.NoError(t, err)
+	require.False(t, table.Scanned())
+	x, err := table.TakeIndex()
+	require.NoError(t, err)
+	defer x.Close()
+	view := x.View()
+	defer view.Close()
+	for key, revision := range map[string]fleet.Revision{"large0": 2, "doubtful": 1001, "certain": 1002} {
+		e, _, err := view.Get([]byte(key), 2000)
+		require.NoError(t, err)
+		require.Equal(t, revision, e.Revision, key)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -42,6 +43,8 @@ type upkeep struct {
 	due, compacted signal
 	// turn is held to change the index's runs.
 	turn sync.Mutex
+	// final is set once the index's files must stay as they are.
+	final atomic.Bool
 
 	cancel  func()
 	running sync.WaitGroup
@@ -102,7 +105,9 @@ func (u *upkeep) makeCheckpoints(ctx context.Context) {
 	}
 }
 
-func (u *upkeep) worthSaving() bool { return u.db.Size() >= u.store.config.Pace.SaveAbove }
+func (u *upkeep) worthSaving() bool {
+	return !u.final.Load() && u.db.Size() >= u.store.config.Pace.SaveAbove
+}
 
 // checkpoint calls first, makes a run of the recent entries if cut is set, and then merges and saves what is due. Writes wait only for
 // the cut, which changes one pointer, and for one commit of the database, which would soon have come anyway.
@@ -136,4 +141,11 @@ func (s *Store) Checkpoint(ctx context.Context) error {
 	u := s.upkeep
 	s.writing.Unlock()
 	return u.checkpoint(ctx, true, func() {})
+}
+
+// LastCheckpoint is Checkpoint, after which none is saved. So the rows that are written next may be changed behind
+// the store's back, and a start reads them as they are then.
+func (s *Store) LastCheckpoint(ctx context.Context) error {
+	defer s.upkeep.final.Store(true)
+	return s.Checkpoint(ctx)
 }

@@ -28,7 +28,7 @@ type fetch struct {
 }
 
 // readAhead calls take for each of the sorted limbs, once the window holds its pages.
-func (f *File) readAhead(limbs []limb, gap uint64, take func(limb) error) error {
+func (f *File) readAhead(limbs []limb, gap uint32, take func(*limb) error) error {
 	if f.packer != nil { // they arrive in this order
 		return each(limbs, take)
 	}
@@ -36,8 +36,8 @@ func (f *File) readAhead(limbs []limb, gap uint64, take func(limb) error) error 
 	for len(limbs) > 0 || len(ahead) > 0 {
 		for len(limbs) > 0 && len(ahead) < readsAhead {
 			count, end := nextRead(limbs, gap)
-			first := min(limbs[0].id, f.Pages) // take refuses a page beyond the end
-			next := fetch{limbs[:count], aligned(f.window, int64(max(min(end, f.Pages), first)-first)*f.PageSize), make(chan error, 1)}
+			first := uint64(limbs[0].id)
+			next := fetch{limbs[:count], aligned(f.window, int64(end-first)*f.PageSize), make(chan error, 1)}
 			f.window, limbs, ahead = nil, limbs[count:], append(ahead, next)
 			f.announce(next.pages)
 			go func() {
@@ -49,7 +49,7 @@ func (f *File) readAhead(limbs []limb, gap uint64, take func(limb) error) error 
 		if err := <-now.done; err != nil {
 			return err
 		}
-		f.window, f.windowAt, ahead = now.pages, now.limbs[0].id, ahead[1:]
+		f.window, f.windowAt, ahead = now.pages, uint64(now.limbs[0].id), ahead[1:]
 		if err := each(now.limbs, take); err != nil {
 			return err
 		}
@@ -57,9 +57,9 @@ func (f *File) readAhead(limbs []limb, gap uint64, take func(limb) error) error 
 	return nil
 }
 
-func each(limbs []limb, take func(limb) error) error {
-	for _, l := range limbs {
-		if err := take(l); err != nil {
+func each(limbs []limb, take func(*limb) error) error {
+	for i := range limbs {
+		if err := take(&limbs[i]); err != nil {
 			return err
 		}
 	}
@@ -67,13 +67,13 @@ func each(limbs []limb, take func(limb) error) error {
 }
 
 // nextRead returns how many of the sorted limbs one read takes in, and the page at which it ends.
-func nextRead(limbs []limb, gap uint64) (count int, end uint64) {
+func nextRead(limbs []limb, gap uint32) (count int, end uint64) {
 	for count = 1; count < len(limbs) && limbs[count].id-limbs[count-1].id <= gap; count++ {
 		if limbs[count].id-limbs[0].id >= readPages {
-			return count, limbs[count].id
+			return count, uint64(limbs[count].id)
 		}
 	}
-	return count, limbs[count-1].id + 1
+	return count, uint64(limbs[count-1].id) + 1
 }
 
 func (f *File) announce(read []byte) {

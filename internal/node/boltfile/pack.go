@@ -31,7 +31,7 @@ type packer struct {
 // Arriving reads a state from what OnNode was shown, and must be walked in the same order. It writes
 // a file with no free pages to out, which Finish completes. The pieces make up the same stream again.
 func Arriving(s State, in io.Reader, out io.Writer, onPiece func(Piece)) (*File, error) {
-	if s.PageSize < minPageBytes || s.PageSize > maxPageBytes || s.Pages > 1<<32 {
+	if s.PageSize < minPageBytes || s.PageSize > maxPageBytes || s.Pages > mostPages {
 		return nil, damaged("no database has %d pages of %d bytes", s.Pages, s.PageSize)
 	}
 	f := At(nil, s)
@@ -83,14 +83,18 @@ func (f *File) Finish(buckets map[string]Bucket) (head []byte, _ error) {
 		}
 		top = slices.Concat(top, []byte(name), header)
 	}
-	size := int(f.PageSize)
-	overflow := (len(top) - 1) / size
-	top = slices.Concat(top, make([]byte, (overflow+1)*size-len(top)))
-	native.PutUint16(top[8:], leafPage)
-	native.PutUint16(top[10:], uint16(len(buckets)))
-	native.PutUint32(top[12:], uint32(overflow))
-	root, err := f.put(top)
+	root, err := f.put(node(top).finish(leafPage, len(buckets), int(f.PageSize)))
 	return headOf(State{PageSize: f.PageSize, Root: root, Pages: f.packer.next}), err
+}
+
+// finish pads a new node to whole pages, and fills in its head but for its page.
+func (n node) finish(kind uint16, count, pageSize int) node {
+	overflow := (len(n) - 1) / pageSize
+	n = append(n, make([]byte, (overflow+1)*pageSize-len(n))...)
+	native.PutUint16(n[8:], kind)
+	native.PutUint16(n[10:], uint16(count))
+	native.PutUint32(n[12:], uint32(overflow))
+	return n
 }
 
 func headOf(s State) []byte {

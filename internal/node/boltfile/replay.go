@@ -3,7 +3,7 @@ package boltfile
 import "slices"
 
 // A receiver can pass a copy on while it is still arriving, even to one who asks late. The leaves are in its file as
-// they came, but for their numbers. The branches are not, and are a hundredth of the whole, so it keeps those in memory.
+// they came, but for their numbers. The branches are not, and are a hundredth of the whole, so it must keep those apart.
 
 // longestPiece bounds how far the next receiver must stay behind.
 const longestPiece = 256 << 10

@@ -168,10 +168,17 @@ func (w walk) run(branch node, i int) uint64 {
 	return last - first + 1
 }
 
+func (f *File) checkPointer(id uint64) error {
+	if id < MetaPages || id >= f.Pages {
+		return damaged("the database points to page %d of %d", id, f.Pages)
+	}
+	return nil
+}
+
 // load returns a node that is valid until the next load.
 func (f *File) load(id uint64, run func() uint64) (node, error) {
-	if id < MetaPages || id >= f.Pages {
-		return nil, damaged("the database points to page %d of %d", id, f.Pages)
+	if err := f.checkPointer(id); err != nil {
+		return nil, err
 	}
 	head, err := f.pages(id, 1, run)
 	if err != nil {
@@ -257,16 +264,6 @@ func (n node) inOrder(i int, low, high []byte) bool {
 	key, _ := n.row(i)
 	next := n.bound(i, high)
 	return len(key) > 0 && bytes.Compare(key, low) >= 0 && (next == nil || bytes.Compare(key, next) < 0) && (high == nil || bytes.Compare(key, high) < 0)
-}
-
-// usedBytes is where its last key or value ends.
-func (n node) usedBytes() int64 {
-	used := int64(pageHeadBytes + n.count()*elementBytes)
-	for i := range n.count() {
-		_, _, end := n.offsets(i)
-		used = max(used, int64(pageHeadBytes+i*elementBytes)+end)
-	}
-	return used
 }
 
 // offsets count from the element's own start.

@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/message"
 	"requorum/internal/lab/agedfile"
 	"requorum/internal/node/etcddir"
 	"requorum/internal/node/volume"
@@ -56,6 +57,7 @@ func BenchmarkAgedMember(b *testing.B) {
 	c.tuning.QuotaBytes = 16 << 30
 	a := aged{c.form(1)[0], b}
 	serve(time.Hour, a.process)
+	require.NoError(b, a.defragment(b.Context())) // which commits the database's buckets
 	a.kill()
 	random := rand.NewChaCha8([32]byte{})
 	require.NoError(b, agedfile.Write(etcddir.DatabasePath(a.dataDir()), *agedKeys, func(n int) *mvccpb.KeyValue {
@@ -83,7 +85,10 @@ func BenchmarkAgedMember(b *testing.B) {
 			fmt.Printf("  5 s later it had %d MB\n", ownMemory(a.cmd.Process.Pid))
 			continue
 		}
-		a.boot()
+		if a.boot(); step == "copy" {
+			a.copyToJoiner()
+			continue
+		}
 		a.measureAmidPuts(step, map[string]func(context.Context) error{"compact": a.compact, "compact-little": a.compact, "scrub": a.scrub, "defragment": a.defragment}[step])
 	}
 }
@@ -126,6 +131,26 @@ func (a *aged) scrub(ctx context.Context) error {
 
 func (a *aged) defragment(ctx context.Context) error {
 	return errOf(pb.NewMaintenanceClient(a.dial(a.c.tenant)).Defragment(ctx, &pb.DefragmentRequest{}))
+}
+
+// copyToJoiner needs room for a second database, on the same disk.
+func (a *aged) copyToJoiner() {
+	joiner := a.c.create(fleet.AsEmpty).run()
+	defer joiner.kill()
+	var most [2]int
+	ctx, cancel := context.WithCancel(a.b.Context())
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			most = [2]int{max(most[0], ownMemory(a.cmd.Process.Pid)), max(most[1], ownMemory(joiner.cmd.Process.Pid))}
+		}
+	})
+	source := fleet.Peer{ID: a.Identity.Member, URLs: []string{a.Address.PeerURL()}}
+	req := message.FillRequest{Identity: joiner.Identity, Sources: []fleet.Peer{source}, Urgent: true, AnyOrder: true}
+	a.measure("a copy", func() { require.NoError(a.b, errOf(api.Fill.Call(ctx, a.c.operator, joiner.Address.Control, req))) })
+	cancel()
+	watching.Wait()
+	fmt.Printf("  meanwhile the source had up to %d MB, and the joiner %d\n", most[0], most[1])
 }
 
 func (a *aged) update(keys int) {

@@ -208,5 +208,5 @@ func (m *member) hash(ctx context.Context, req api.HashRequest) (message.HashRep
 		return reply, err
 	}
 	// Old volumes are deleted on the strength of this, so the copy proves all of its rows.
-	return reply, m.node.sums.Backend().ScrubAtPace(ctx, paceScrub(), nil)
+	return reply, m.node.sums.Backend().ScrubAtPace(ctx, budget.ReadDirectly(diskshare.Standing), nil)
 }

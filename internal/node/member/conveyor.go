@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"runtime"
+
+	"requorum/internal/node/offheap"
 )
 
 // A conveyor holds conveyorParts of partBytes, which is 70 ms of a copy.
@@ -13,6 +16,8 @@ const partBytes, conveyorParts = 256 << 10, 32
 type conveyor struct {
 	ctx         context.Context
 	full, empty chan []byte
+	// arena has the parts, which are freed once the conveyor is out of reach.
+	arena *offheap.Arena
 	// filling is the writer's part. rest is called before it is passed on.
 	filling []byte
 	rest    func()
@@ -24,7 +29,8 @@ type conveyor struct {
 
 // convey runs produce beside the reader of the result, which gets its error too. Its writes fail once ctx has ended.
 func convey(ctx context.Context, rest func(), produce func(io.Writer) error) io.Reader {
-	c := &conveyor{ctx: ctx, rest: rest, full: make(chan []byte, conveyorParts), empty: make(chan []byte, conveyorParts+2)}
+	c := &conveyor{ctx: ctx, rest: rest, arena: new(offheap.Arena), full: make(chan []byte, conveyorParts), empty: make(chan []byte, conveyorParts+2)}
+	runtime.AddCleanup(c, (*offheap.Arena).Free, c.arena)
 	go func() {
 		defer close(c.full)
 		c.err = produce(c)
@@ -55,7 +61,7 @@ func (c *conveyor) pass() error {
 	select {
 	case c.filling = <-c.empty:
 	default:
-		c.filling = make([]byte, 0, partBytes)
+		c.filling = offheap.Make[byte](c.arena, partBytes)[:0:partBytes]
 	}
 	return c.ctx.Err()
 }

@@ -43,12 +43,12 @@ func rest(givesWay func() bool) {
 	}
 }
 
-func writeCopy(w io.Writer, to peering.Ref, made outgoing) error {
+func writeCopy(w io.Writer, to peering.Ref, made outgoing, class diskshare.Class) error {
 	made.heading.To = to
 	if err := gob.NewEncoder(w).Encode(made.heading); err != nil {
 		return err
 	}
-	return made.send(w)
+	return made.send(w, class)
 }
 
 // incoming is a copy that arrives.
@@ -85,7 +85,7 @@ func (m *member) storeCopy(ctx context.Context, c *incoming, givesWay func() boo
 	}
 	defer file.Close()
 	defer func() { _ = os.Remove(file.Name()) }() // it has another name if all went well
-	c.arrival = &arrival{heading: c.heading, path: file.Name(), began: began}
+	c.arrival = newArrival(c.heading, file.Name(), c.class)
 	m.filling.arriving.Store(c.arrival)
 	err = m.unpackCopy(ctx, c, file, givesWay)
 	m.filling.arriving.Store(nil)

@@ -89,6 +89,9 @@ func (m *member) fill(ctx context.Context, req message.FillRequest) (none rpc.No
 	defer m.filling.asking.Unlock()
 	for began := time.Now(); ; {
 		err := m.askSources(ctx, req)
+		if errors.Is(err, errNotFirst) {
+			req.Urgent = false
+		}
 		if fleet.ReasonOf(err) != fleet.Busy || time.Since(began) > turnWait || !pace.Sleep(ctx, turnPoll) {
 			return none, err
 		}
@@ -124,6 +127,9 @@ func (m *member) askSources(ctx context.Context, req message.FillRequest) error 
 	return m.installCopy(context.WithoutCancel(ctx), wanted.in, passedOn || len(req.Sources) > 1)
 }
 
+// errNotFirst says that another joiner is getting the cluster's second database, so this one's copy is not urgent after all.
+var errNotFirst = fleet.Refuse(fleet.Busy, "its source is sending a copy to another joiner")
+
 // orderCopy returns once a source has begun to send, or else a joiner that one is busy with. It is refused as Busy if any source was.
 func (m *member) orderCopy(ctx context.Context, req message.FillRequest) (passedOn bool, failure error) {
 	failure = fleet.Refuse(fleet.Invalid, "no source was named")
@@ -135,6 +141,8 @@ func (m *member) orderCopy(ctx context.Context, req message.FillRequest) (passed
 		m.filling.source.Store(uint64(sources[i].ID))
 		busyWith, err := sendCopy.Call(ctx, m.others.Client, peering.Address(sources[i]), copyRequest{peering.RefOf(self, sources[i].ID), self.Member, m.Address.Peer, req.Urgent, req.Small, req.AnyOrder})
 		switch {
+		case busyWith != nil && req.Urgent:
+			return false, errNotFirst
 		case busyWith != nil:
 			failure = errSourcesBusy
 			if !slices.ContainsFunc(sources, func(p fleet.Peer) bool { return p.ID == busyWith.ID }) {

@@ -3,6 +3,7 @@ package member
 import (
 	"bytes"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -163,6 +164,34 @@ func (p *process) onMachine() (dir string) {
 	p.Promises = filepath.Join(dir, "promises", "own")
 	require.NoError(p.c.t, os.Mkdir(filepath.Dir(p.Promises), 0o700))
 	return dir
+}
+
+func TestAJoinerThatComesSecondTakesNoUrgentTurn(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	c := newCluster(t)
+	source, first, second := c.create(fleet.AsSource), c.create(fleet.AsEmpty), c.create(fleet.AsEmpty)
+	sourceDir, firstDir, secondDir := source.onMachine(), first.onMachine(), second.onMachine()
+	serve(time.Hour, source.run())
+	for i, client := 0, source.client(); i < 40; i++ { // more than the buffers on the way hold
+		c.put(client, fmt.Sprint("k", i), strings.Repeat("x", 1e6))
+	}
+	first.run()
+	second.run()
+	source.signal(syscall.SIGSTOP)
+	ended := make(chan error, 2)
+	go func() { ended <- first.fill(false, source) }()
+	eventually(t, func() error { return errOf(os.Stat(filepath.Join(firstDir, string(turns.In)))) })
+	slowing, _ := turns.Try(firstDir, turns.In, true)
+	source.signal(syscall.SIGCONT)
+	first.await(func(s message.MemberState) bool { return s.Bytes > 200_000 })
+	busy, _ := turns.Try(sourceDir, turns.Out, true)
+	go func() { ended <- second.fill(true, source) }()
+	eventually(t, func() error { return errOf(os.Stat(filepath.Join(firstDir, string(turns.Out)))) }) // which is the routine turn's
+	require.FileExists(t, filepath.Join(secondDir, string(turns.In)))
+	slowing.End()
+	busy.End()
+	require.NoError(t, errors.Join(<-ended, <-ended))
 }
 
 func TestAJoinerPassesItsCopyOnEvenAfterItHasBegunToChangeIt(t *testing.T) {

@@ -2,19 +2,14 @@ package member
 
 import (
 	"context"
-	"hash/maphash"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
 	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
-	"requorum/internal/core/rows"
 	"requorum/internal/durable/budget"
-	"requorum/internal/node/keystore"
-	"requorum/internal/node/keystore/index"
 	"requorum/internal/node/offheap"
 	"requorum/internal/node/pace"
 	"requorum/internal/node/sums"
@@ -121,9 +116,8 @@ func (m *member) scrubNow(ctx context.Context, db *sums.Backend) error {
 	began := time.Now()
 	var arena offheap.Arena
 	defer arena.Free()
-	names := rowNames{seed: maphash.MakeSeed(), through: fleet.Revision(m.node.store.Rev())}
-	names.hashes = offheap.Make[uint32](&arena, db.KeyRows()+batchLimit)[:0] // some more may come before the scrub's commit
-	if err := db.ScrubAtPace(ctx, paceScrub(), names.add); err != nil {
+	names := newRowNames(&arena, fleet.Revision(m.node.store.Rev()), db.KeyRows()+batchLimit) // some more may come before the scrub's commit
+	if err := db.ScrubAtPace(ctx, budget.ReadDirectly(diskshare.Standing), names.add); err != nil {
 		return err
 	}
 	if err := m.node.store.ScrubIndex(ctx, budget.Read(diskshare.Standing).Pass); err != nil {
@@ -138,46 +132,7 @@ func (m *member) scrubNow(ctx context.Context, db *sums.Backend) error {
 	return nil
 }
 
-// paceScrub returns what must be told of each read of a scrub, since those bypass the page cache.
-func paceScrub() func(bytes int) {
-	account := budget.Open(diskshare.Standing)
-	return func(bytes int) { account.Spend(diskshare.CostOf(int64(bytes), 1)) }
-}
-
 // endTurnIfHung lets the machine's other members scrub if this one's volume hangs. It returns what calls that off.
 func endTurnIfHung(turn turns.Turn, bytes int64) (stop func() bool) {
 	return time.AfterFunc(copySilence+2*time.Duration(bytes/slowestScrub)*time.Second, turn.End).Stop
-}
-
-// rowNames has a hash of the key and the revision of each row that a scrub has read, to check the index by. With 8 million rows,
-// one wrong entry passes one scrub in 500. Each scrub has another seed.
-type rowNames struct {
-	seed   maphash.Seed
-	hashes []uint32
-	// through is a revision that was applied before the scrub began.
-	through fleet.Revision
-}
-
-func (r *rowNames) hash(key []byte, at rows.Place) uint32 {
-	return uint32(maphash.Bytes(r.seed, key) ^ maphash.Comparable(r.seed, at))
-}
-
-func (r *rowNames) add(revision, value []byte) {
-	e := index.Parse(revision, value)
-	r.hashes = append(r.hashes, r.hash(e.Key, e.Place))
-}
-
-// haveAllOf reports whether the index has its keys in order, and leads from each to a row of that key. It passes
-// over the rows that came after the scrub began. Any other that is current now was there, whatever has been compacted since.
-func (r *rowNames) haveAllOf(survey keystore.Survey) bool {
-	slices.Sort(r.hashes)
-	var last []byte
-	for e := range survey.Keys(nil, []byte{}, survey.Revision()) {
-		_, found := slices.BinarySearch(r.hashes, r.hash(e.Key, e.Place))
-		if !found && e.Revision <= r.through || last != nil && slices.Compare(e.Key, last) <= 0 {
-			return false
-		}
-		last = append(last[:0], e.Key...)
-	}
-	return true
 }

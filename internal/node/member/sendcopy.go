@@ -11,8 +11,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
-	"requorum/internal/durable/budget"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/member/peering"
 	"requorum/internal/node/sums"
@@ -53,7 +53,7 @@ type copyRequest struct {
 // outgoing is a copy that is ready to be sent. end must be called.
 type outgoing struct {
 	heading copyHeading
-	send    func(io.Writer) error
+	send    func(io.Writer, diskshare.Class) error
 	end     func(error)
 }
 
@@ -98,13 +98,11 @@ func (m *member) upload(ctx context.Context, req copyRequest, made outgoing, tur
 	defer threads.Toil(2)()
 	stuck := time.AfterFunc(copySilence, cancel)
 	defer stuck.Stop()
-	reading := budget.Read(classOfCopy(req.Urgent))
 	stream := convey(ctx, func() {
-		reading.Pass(partBytes)
 		rest(turn.GivesWay)
 		stuck.Reset(copySilence)
 	}, func(w io.Writer) error {
-		err := writeCopy(w, peering.RefOf(m.node.identity(), req.To), made)
+		err := writeCopy(w, peering.RefOf(m.node.identity(), req.To), made, classOfCopy(req.Urgent))
 		made.end(err)
 		stuck.Reset(copySilence + 2*conveyorParts*longestRest) // for what is still on its way
 		return err
@@ -132,7 +130,7 @@ func (n *node) committedSnapshot(ctx context.Context, to fleet.MemberID, anyOrde
 			if anyOrder {
 				heading.Order = orderOfCopy(database)
 			}
-			o := outgoing{heading, func(w io.Writer) error { return database.Send(w, heading.Order) }, func(err error) {
+			o := outgoing{heading, func(w io.Writer, class diskshare.Class) error { return database.Send(w, heading.Order, class) }, func(err error) {
 				database.Close()
 				m.CloseWithError(err)
 			}}

@@ -6,7 +6,9 @@ import (
 	"io"
 	"os"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
+	"requorum/internal/durable/budget"
 	"requorum/internal/node/boltfile"
 )
 
@@ -44,13 +46,14 @@ func (c Copy) BestOrder() Order {
 // OrderOfFile is that of the revisions too, if no compaction has ended yet.
 func (c Copy) OrderOfFile() Order { return Order{c.of.swept} }
 
-// Send writes what Unpack reads.
-func (c Copy) Send(w io.Writer, order Order) error {
+// Send writes what Unpack reads. It keeps to its class's share of the disk.
+func (c Copy) Send(w io.Writer, order Order, class diskshare.Class) error {
 	f := c.of.file()
 	if order.OfFile() {
 		defer f.FromDisk()()
+		f.OnRead = budget.ReadDirectly(class)
 	} else {
-		f.ReadAhead = true
+		f.ReadAhead, f.OnRead = true, budget.Read(class).Pass
 	}
 	f.OnNode = func(pages []byte) error {
 		if _, err := w.Write(pages); err != nil {

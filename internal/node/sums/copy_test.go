@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/bbolt"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/node/boltfile"
 )
 
@@ -19,7 +20,7 @@ func (s *store) sendCopy(order Order) (boltfile.State, []byte) {
 	c := s.backend.(*Backend).Copy()
 	defer c.Close()
 	var stream bytes.Buffer
-	require.NoError(s.t, c.Send(&stream, order))
+	require.NoError(s.t, c.Send(&stream, order, diskshare.Urgent))
 	return c.State(), stream.Bytes()
 }
 

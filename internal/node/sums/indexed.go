@@ -55,7 +55,7 @@ func (s *scan) finishIndexed(dir string) (*Table, error) {
 		return s.finish()
 	}
 	b := index.NewBuilder(dir)
-	s.show = b.Add
+	s.show, s.scratchDir = b.Add, dir
 	t, err := s.finish()
 	if err != nil {
 		b.Close()

@@ -108,7 +108,7 @@ func (s snapshot) sortOnDisk(dir string, visit boltfile.Visitor) error {
 // deal reads the snapshot in its file's order, and writes the piles. Each piece is padded to whole blocks, so that it can be freed alone.
 func (s snapshot) deal(scratch *os.File) (piles []pile, size int64, _ error) {
 	const blockBytes = 4096
-	out, account := durable.NewTrickle(scratch, diskshare.Awaited), budget.Open(diskshare.Awaited)
+	out := durable.NewTrickle(scratch, diskshare.Awaited)
 	write := func(p *pile) error {
 		p.unwritten = append(p.unwritten, make([]byte, -len(p.unwritten)&(blockBytes-1))...)
 		written, err := out.Write(p.unwritten)
@@ -123,7 +123,7 @@ func (s snapshot) deal(scratch *os.File) (piles []pile, size int64, _ error) {
 	}
 	f := s.file()
 	defer f.FromDisk()()
-	f.OnRead = func(bytes int) { account.Spend(diskshare.CostOf(int64(bytes), 1)) }
+	f.OnRead = budget.ReadDirectly(diskshare.Awaited)
 	err := s.proveShowing(f, false, func(key, value []byte) error {
 		later, _ := slices.BinarySearchFunc(piles[1:], place(key).next(), func(p pile, at keyRow) int { return p.first.compare(at) })
 		p := &piles[later]

@@ -39,8 +39,6 @@ type keyRow struct {
 	checksum checksum
 }
 
-const keyRowBytes = 16
-
 var afterAll = keyRow{revision: math.MaxInt64}
 
 // place reads a row's key, or a bound of a range, which may stop after the revision.

@@ -7,8 +7,9 @@ import (
 	"slices"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/rows"
 	"requorum/internal/node/boltfile"
-	"requorum/internal/node/offheap"
+	"requorum/internal/node/keystore/index"
 )
 
 // scan builds a table from a file, and checks it against the file's digest. It reads the key bucket
@@ -23,6 +24,8 @@ type scan struct {
 	show func(key, value []byte)
 	// inKeyOrder has the key bucket read by a walk of its tree, and not in the file's order.
 	inKeyOrder bool
+	// scratchDir, if set, is where the rows' checksums may be sorted.
+	scratchDir string
 }
 
 // demand is what a scan asks of a file's digest.
@@ -158,18 +161,13 @@ func (s *scan) eachKeyRow(visit boltfile.Visitor) error {
 // finish returns the whole table.
 func (s *scan) finish() (*Table, error) {
 	t := s.table
-	var all []keyRow
-	if s.stored != nil { // no row takes up less of the file than it does here
-		var arena offheap.Arena
-		defer arena.Free()
-		all = offheap.Make[keyRow](&arena, int(min(max(s.stored.Buckets[keyName].Rows, 0), s.file.Bytes()/keyRowBytes)))[:0]
-	}
-	if err := s.keys(context.Background(), func(r keyRow) { all = append(all, r) }); err != nil {
+	sorter := index.NewRowSorter(s.scratchDir)
+	defer sorter.Close()
+	if err := s.keys(context.Background(), func(r keyRow) { sorter.Add(rows.Row{Place: r.place(), Sum: uint32(r.checksum)}) }); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(all, keyRow.compare)
-	for _, r := range all {
-		t.keys.append(r)
+	if err := sorter.Each(func(r rows.Row) { t.keys.append(keyRow{r.Revision, r.Part, checksum(r.Sum)}) }); err != nil {
+		return nil, err
 	}
 	t.noteAccounts()
 	if s.file.Bytes() >= QuickStartAbove {

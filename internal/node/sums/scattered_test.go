@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/lease"
 	"golang.org/x/sys/unix"
 
+	"requorum/internal/core/diskshare"
 	"requorum/internal/lab/slow"
 )
 
@@ -53,9 +54,9 @@ func TestAScatteredDatabaseIsReadInLargeReads(t *testing.T) {
 	b := s.backend.(*Backend)
 	c := b.Copy()
 	defer c.Close()
-	require.Less(t, bytesPerRead(t, func() error { return c.Send(io.Discard, Order{}) }), int64(large), "its pages are not scattered")
+	require.Less(t, bytesPerRead(t, func() error { return c.Send(io.Discard, Order{}, diskshare.Urgent) }), int64(large), "its pages are not scattered")
 	for name, read := range map[string]func() error{
-		"a copy":            func() error { return c.Send(io.Discard, Order{Swept: b.Heading().Swept}) },
+		"a copy":            func() error { return c.Send(io.Discard, Order{Swept: b.Heading().Swept}, diskshare.Urgent) },
 		"a scrub":           func() error { return b.Scrub(t.Context()) },
 		"a scrub of a file": func() error { return Scrub(path) },
 		"a boot":            func() error { _, err := Read(path); return err },

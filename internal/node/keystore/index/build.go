@@ -7,11 +7,11 @@ import (
 	"requorum/internal/core/rows"
 )
 
-// A builder sorts up to batchEntries entries, or batchKeyBytes of keys, at a time. That takes about 8 MB.
-const batchEntries, batchKeyBytes = 64 << 10, 4 << 20
+// A builder sorts up to batchEntries entries, or batchKeyBytes of keys, at a time. That takes about 4 MB.
+const batchEntries, batchKeyBytes = 32 << 10, 2 << 20
 
 // Builder makes the index of a database from its rows, which may come in any order. It sorts them in batches, which it
-// keeps in a scratch file and merges at the end. It needs memory only for the rows that a compaction could delete, at 40 bytes each.
+// keeps in a scratch file and merges at the end.
 type Builder struct {
 	dir   string
 	state state
@@ -44,7 +44,7 @@ func (b *Builder) sort() {
 		sorted[i] = &b.batch[i]
 	}
 	slices.SortFunc(sorted, func(e, f *Entry) int { return e.compare(f.Key, f.Place) })
-	w := keyWriter{out: b.scratch, blockBytes: leasedBlockBytes}
+	w := keyWriter{out: b.scratch, blockBytes: listBlockBytes}
 	for _, e := range sorted {
 		w.add(e)
 	}

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"container/heap"
 	"encoding/binary"
 	"sort"
 
@@ -104,43 +105,56 @@ func (c *listCursor) next() (*item, error) {
 	return &c.at, nil
 }
 
-// deaths reads the deaths of several runs as one list.
-type deaths struct {
-	// open has the cursors that have not ended. The first has given its item, if given is set.
+// lists reads several lists as one.
+type lists struct {
+	// open is a heap of the cursors that have not ended. The first has given its item, if given is set.
 	open  []*listCursor
 	given bool
 }
 
-func deathsOf(runs []*run) (*deaths, error) {
-	d := new(deaths)
+func deathsOf(runs []*run) (*lists, error) {
+	l := new(lists)
 	for _, r := range runs {
-		c := &listCursor{from: r.content, fences: r.deaths, deaths: true}
-		if it, err := c.next(); err != nil {
+		if err := l.add(&listCursor{from: r.content, fences: r.deaths, deaths: true}); err != nil {
 			return nil, err
-		} else if it != nil {
-			d.open = append(d.open, c)
 		}
 	}
-	return d, nil
+	return l, nil
 }
 
-func (d *deaths) next() (*item, error) {
-	if d.given {
-		if it, err := d.open[0].next(); err != nil {
+// add must come before next.
+func (l *lists) add(c *listCursor) error {
+	it, err := c.next()
+	if it != nil {
+		heap.Push(l, c)
+	}
+	return err
+}
+
+func (l *lists) next() (*item, error) {
+	if l.given {
+		if it, err := l.open[0].next(); err != nil {
 			return nil, err
 		} else if it == nil {
-			d.open = d.open[1:]
+			heap.Pop(l)
+		} else {
+			heap.Fix(l, 0)
 		}
 	}
-	if d.given = len(d.open) > 0; !d.given {
+	if l.given = len(l.open) > 0; !l.given {
 		return nil, nil
 	}
-	for i, c := range d.open {
-		if order(c.at.Place, d.open[0].at.Place) < 0 {
-			d.open[0], d.open[i] = c, d.open[0]
-		}
-	}
-	return &d.open[0].at, nil
+	return &l.open[0].at, nil
+}
+
+func (l *lists) Len() int           { return len(l.open) }
+func (l *lists) Less(i, j int) bool { return order(l.open[i].at.Place, l.open[j].at.Place) < 0 }
+func (l *lists) Swap(i, j int)      { l.open[i], l.open[j] = l.open[j], l.open[i] }
+func (l *lists) Push(c any)         { l.open = append(l.open, c.(*listCursor)) }
+
+func (l *lists) Pop() any {
+	l.open = l.open[:len(l.open)-1]
+	return nil
 }
 
 // survivors visits the rows of some runs, but not those whose deaths gone says have come. It asks gone in the database's order.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"iter"
-	"slices"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/rows"
@@ -45,14 +44,15 @@ func (e *Entry) keepCopy(of *Entry) {
 // themselves and in the earlier runs, which spares each write and each start that work. It returns how many more keys exist.
 func (w *runWriter) writeNew(entries *merged, list iter.Seq[rows.Row], earlier *View) (keys int64, _ error) {
 	defer entries.close()
-	var dying []item
+	dying := newSorter(w.out.dir, true)
+	defer dying.close()
 	var newest, oldest Entry
 	e, err := entries.seek(nil, afterAll)
 	for e != nil {
 		newest.keepCopy(e)
 		for first := true; e != nil && bytes.Equal(e.Key, newest.Key); e, err = entries.next() {
 			if e.Deleted || !first {
-				dying = append(dying, deathOf(e, oldest.Revision))
+				dying.add(deathOf(e, oldest.Revision))
 			}
 			w.keys.add(e)
 			oldest, first = *e, false
@@ -66,7 +66,7 @@ func (w *runWriter) writeNew(entries *merged, list iter.Seq[rows.Row], earlier *
 			break
 		}
 		if existed {
-			dying = append(dying, deathOf(&was, oldest.Revision))
+			dying.add(deathOf(&was, oldest.Revision))
 		}
 		if newest.Lease != 0 || was.Lease != 0 {
 			w.leased.add(&newest)
@@ -76,11 +76,10 @@ func (w *runWriter) writeNew(entries *merged, list iter.Seq[rows.Row], earlier *
 	for row := range list {
 		w.rows.add(item{Row: row})
 	}
-	slices.SortFunc(dying, func(a, b item) int { return order(a.Place, b.Place) })
-	for _, it := range dying {
-		w.deaths.add(it)
+	if err != nil {
+		return keys, err
 	}
-	return keys, err
+	return keys, dying.each(w.deaths.add)
 }
 
 // merge is the joining of an index's newest runs. It leaves out what has been swept.

@@ -14,7 +14,11 @@ import (
 	"gocloud.dev/blob/driver"
 )
 
-// dripping is a bucket whose first few replies bring a byte a second.
+// dripEvery is just over the second between two looks at a download. If both fell in one instant of simulated time,
+// the scheduler would decide whether a look finds the download busy with its byte, and so does not count.
+const dripEvery = time.Second + time.Millisecond
+
+// dripping is a bucket whose first few replies bring about a byte a second.
 type dripping struct {
 	late
 	left atomic.Int32
@@ -37,7 +41,7 @@ func (r dripReader) Read(p []byte) (int, error) {
 	select {
 	case <-r.ended:
 		return 0, context.Canceled
-	case <-time.After(time.Second):
+	case <-time.After(dripEvery):
 		return r.lateReader.Read(p[:1])
 	}
 }
@@ -45,7 +49,7 @@ func (r dripReader) Read(p []byte) (int, error) {
 func TestAReplyThatDripsIsAskedForAgain(t *testing.T) {
 	s, content := open(t, t.TempDir()), bytes.Repeat([]byte("x"), 2000)
 	b, path := putAt(t, s, Cluster{"shop", "u"}, 1, 1, content), filepath.Join(t.TempDir(), "db")
-	for drips, within := range map[int32]time.Duration{1: 2 * time.Minute, maxDownloads: time.Hour} {
+	for drips, within := range map[int32]time.Duration{1: 65 * time.Second, maxDownloads: time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			bucket := &dripping{late: late{from: s.bucket}}
 			slow := &Store{bucket: blob.NewBucket(bucket)}

@@ -35,6 +35,8 @@ type Log struct {
 	forgotten, applied fleet.Index
 	// most is how many entries it offers.
 	most uint64
+	// held, if set, is an entry after which all are offered, whatever the limits.
+	held *fleet.Index
 }
 
 // New returns a log that offers up to so many entries.
@@ -62,7 +64,26 @@ func (l *Log) FirstIndex() (uint64, error) {
 func (l *Log) offeredAfter() fleet.Index {
 	older := l.onDisk()
 	last, _ := l.LastIndex() // never fails
-	return min(max(older.Base.Index, fleet.Index(last-min(last, l.most))), older.Last.Index)
+	return min(max(older.Base.Index, l.orHeld(fleet.Index(last-min(last, l.most)))), older.Last.Index)
+}
+
+// orHeld returns the entry that is held, if that is the earlier one. It needs the lock.
+func (l *Log) orHeld(index fleet.Index) fleet.Index {
+	if l.held != nil {
+		return min(index, *l.held)
+	}
+	return index
+}
+
+// Hold keeps on offer all entries that are now in memory, and all later ones, though they are shed. That lasts until it is told not to.
+func (l *Log) Hold(on bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !on {
+		l.held = nil
+	} else if l.held == nil {
+		l.held = new(l.onDisk().Last.Index)
+	}
 }
 
 // Term reads no file.
@@ -169,10 +190,13 @@ func (l *Log) Limit(entries uint64, files uint) (needed uint, _ error) {
 	if err != nil || len(names) == 0 {
 		return 0, err
 	}
-	names = names[len(names)-min(len(names), int(files)):]
-	l.Forget(max(names[0].First, 1) - 1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.held != nil {
+		files = max(files, uint(len(walfile.From(names, *l.held+1))))
+	}
+	names = names[len(names)-min(len(names), int(files)):]
+	l.forget(max(names[0].First, 1) - 1)
 	l.shed = l.shed.After(l.offeredAfter()) // what it has stopped offering never comes back
 	l.most = entries
 	if older := l.onDisk(); older.Base != older.Last {
@@ -185,5 +209,9 @@ func (l *Log) Limit(entries uint64, files uint) (needed uint, _ error) {
 func (l *Log) Forget(through fleet.Index) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.forget(through)
+}
+
+func (l *Log) forget(through fleet.Index) {
 	l.shed, l.forgotten = l.shed.After(through), max(l.forgotten, through)
 }

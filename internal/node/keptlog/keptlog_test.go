@@ -116,6 +116,31 @@ func TestItOffersOnlyWhatIsWithinItsLimits(t *testing.T) {
 	require.ErrorIs(t, err, raft.ErrCompacted)
 }
 
+func TestEntriesThatAreHeldOutlastBothLimits(t *testing.T) {
+	m := newMember(t, 50)
+	m.save(0, 200)
+	m.Shed(200)
+	inMemory, _ := m.MemoryStorage.FirstIndex()
+	for range 3 {
+		m.Hold(true)
+		m.save(m.last(), 200)
+		m.Shed(fleet.Index(m.last()))
+		needed, err := m.Limit(50, 2)
+		require.NoError(t, err)
+		files, err := walfile.LogFiles(m.dataDir)
+		require.NoError(t, err)
+		for _, old := range files[:len(files)-int(needed)] {
+			require.NoError(t, os.Remove(old.Path))
+		}
+		require.Equal(t, inMemory, m.first())
+		m.requireSame(inMemory, m.last()+1, math.MaxUint64)
+	}
+	m.Hold(false)
+	needed, err := m.Limit(50, 2)
+	require.NoError(t, err)
+	require.LessOrEqual(t, needed, uint(2))
+}
+
 func TestADamagedEntryIsNeverServed(t *testing.T) {
 	m := newMember(t, 1000)
 	m.save(0, 200)

@@ -129,5 +129,5 @@ func TestWritesLeaveTheMemoryOfAMemberThatSendsACopy(t *testing.T) {
 			result = fmt.Errorf("its heap stays larger than the %d MiB that were written", writes*valueBytes>>20)
 		}
 	}
-	known.Bug{Name: "a-copys-source-keeps-its-writes-in-memory", Symptom: "heap stays larger"}.Always(t, result)
+	require.NoError(t, result)
 }

@@ -13,10 +13,12 @@ const keptPart = 8
 
 // shedEntries leaves to the log's files the entries that had been applied a chore ago, and returns how far that is now.
 func (m *member) shedEntries(earlier fleet.Index) fleet.Index {
-	// The receiver of a snapshot needs all that follow it, and the files may be purged. Raft panics if it
-	// has lost an entry that way before etcd has made its first mark, which takes 100 entries.
-	memory := m.log.Load().memory
-	if mark, err := memory.Snapshot(); err == nil && !raft.IsEmptySnap(mark) && !etcdhooks.SendsSnapshot(m.node.EtcdServer) {
+	// The receiver of a snapshot needs all entries that follow it. The files keep those if there is room, and otherwise the memory does.
+	memory, sends := m.log.Load().memory, etcdhooks.SendsSnapshot(m.node.EtcdServer)
+	inFiles := !sends || m.spareBytes() > amplyFree
+	memory.Hold(sends && inFiles)
+	// Raft panics if it has lost an entry with the files before etcd has made its first mark, which takes 100 entries.
+	if mark, err := memory.Snapshot(); err == nil && !raft.IsEmptySnap(mark) && inFiles {
 		memory.Shed(earlier)
 	}
 	applied := fleet.Index(m.node.AppliedIndex())

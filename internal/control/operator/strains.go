@@ -12,9 +12,10 @@ import (
 
 // strains has how hard each machine is pressed, and which are slow.
 type strains struct {
-	mu       sync.Mutex
-	readings map[fleet.MachineID]strain.Reading
-	panel    strain.Panel
+	mu         sync.Mutex
+	readings   map[fleet.MachineID]strain.Reading
+	panel      strain.Panel
+	steadiness strain.Steadiness
 }
 
 func (s *strains) take(id fleet.MachineID, r strain.Reading) {
@@ -40,7 +41,7 @@ func (s *strains) whySlow(id fleet.MachineID) string {
 	return s.panel.Why(id)
 }
 
-// judge marks the listed machines that are slow. It compares those that were not silent in the last picture.
+// judge marks the listed machines that are slow or unsteady. It compares those that were not silent in the last picture.
 func (s *strains) judge(listed []plan.Machine, last *picture, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -51,9 +52,10 @@ func (s *strains) judge(listed []plan.Machine, last *picture, now time.Time) {
 		}
 	}
 	s.panel.Judge(answering, now)
+	s.steadiness.See(answering, now)
 	for i := range listed {
 		m := &listed[i]
-		m.Pace = s.panel.Of(m.ID)
+		m.Pace, m.Unsteady = s.panel.Of(m.ID), s.steadiness.Unsteady(m.ID)
 		switch was := last.machines[m.ID].Pace; {
 		case m.Pace.Slow && m.Pace != was:
 			slog.Warn("a machine is slow", "machine", m.ID, "why", s.panel.Why(m.ID), "membersLeave", m.Pace.Lasting)

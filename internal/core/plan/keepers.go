@@ -202,7 +202,7 @@ func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, placed []co
 			if slices.ContainsFunc(tried, func(mirror fleet.Mirror) bool { return mirror.Keeper == id }) {
 				again = 1
 			}
-			cost := []int{0, unanswered + p.setbacksAt(machine.Site(), true), again, cover.Shares(place, at), machine.slowCost(), cover.Rank(place, at, near), cover.Nearest(place, keepers), hash(p.Nonce + string(id))}
+			cost := []int{0, unanswered + p.setbacksAt(machine.Site(), true), again, cover.Shares(place, at), machine.slowCost(), cover.Rank(place, at, near), cover.Nearest(place, keepers), machine.unsteadyCost(), hash(p.Nonce + string(id))}
 			if risky {
 				cost[0] = 1
 			}
@@ -210,7 +210,7 @@ func (p *planner) pickKeeper(m fleet.Member, members []cover.Member, placed []co
 				best, bestCost, found = place, cost, true
 			}
 			// No other machine of the zone is further from the members and the other keepers.
-			if cost[1] == unanswered && again == 0 && !machine.Pace.Slow && cover.Nearest(place, near) <= 1 && cover.Nearest(place, keepers) <= 1 {
+			if cost[1] == unanswered && again == 0 && !machine.Pace.Slow && !machine.Unsteady && cover.Nearest(place, near) <= 1 && cover.Nearest(place, keepers) <= 1 {
 				break
 			}
 		}

@@ -117,7 +117,9 @@ func (p *planner) wantedChange(quorum message.MemberState) *fleet.Proposal {
 		if s := p.Volumes[m.Volume]; s.placed() && p.holds(*m) && p.freeURL(quorum, s) {
 			return &fleet.Proposal{Change: fleet.Change{Kind: fleet.UpdateURL, Member: m.ID, URLs: []string{s.Agent.Address.PeerURL()}}}
 		}
-		if peer.Learner && (learner == nil || !p.able(*learner) && !p.hearsNoLeader(*m) || p.missedItsTurn(*learner, quorum) && p.able(*m)) {
+		if peer.Learner && p.goesAfterOthers(*m) {
+			p.heldBack = fmt.Sprintf("%s stays a learner for now, since its machine is slow and every write would wait for it", m.Volume)
+		} else if peer.Learner && (learner == nil || !p.able(*learner) && !p.hearsNoLeader(*m) || p.missedItsTurn(*learner, quorum) && p.able(*m)) {
 			learner = m
 		}
 	}

@@ -115,6 +115,8 @@ type Machine struct {
 	Health detect.Health
 	// Pace is whether it is far slower than the other machines.
 	Pace strain.Verdict
+	// Unsteady is set if it has lately been among the worst. That moves nothing, and only steers what has yet to be placed.
+	Unsteady bool
 }
 
 // hasRoom reports whether another volume may go to the machine.

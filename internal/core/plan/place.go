@@ -129,7 +129,7 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 	var bestCost cost
 	// Two members on one machine are better than a cluster that stays down. One moves on later.
 	mayShare := !m.Fresh && p.Cluster.Phase != fleet.Opening && p.quorum() == nil || p.next.HasRetired(m.Volume) // which is only read
-	due := p.deadlineFor(m)
+	due, regrowing := p.deadlineFor(m), p.regrowing()
 	wantsZone := m.Want != "" && p.zones().has(m.Want)
 	for name, zone := range p.zones() {
 		if !zone.room || only != "" && only != name {
@@ -167,6 +167,10 @@ func (p *planner) choose(m fleet.Member) fleet.MachineID {
 				c.unwell++
 			}
 			if m.Fresh && p.gaveUpOn(id) || machine.Pace.Slow {
+				c.doubt += 2
+			}
+			// Other members take what room is left on those machines, and a large copy must go by bytes.
+			if machine.Unsteady && regrowing && !asks.Large() {
 				c.doubt++
 			}
 			if best == "" || cmp.Or(c.compare(bestCost), cmp.Compare(id, best)) < 0 {

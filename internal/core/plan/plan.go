@@ -179,6 +179,8 @@ func (p *planner) do(v fleet.VolumeID, class admission.Class, s Step) {
 	s.Volume, s.Class = v, class
 	if s.Schedule != "" && class <= admission.Hedge {
 		s.HeadStart = p.headStart()
+	} else if s.Schedule != "" && p.regrowing() && p.needsSlowVoter() {
+		s.HeadStart = regrowsIn
 	}
 	p.out.Steps = append(p.out.Steps, s)
 }

@@ -27,11 +27,15 @@ func (p *planner) withQuorum(quorum message.MemberState) {
 	case serving < p.Cluster.Spec.Members:
 		class = admission.Repair
 	}
-	second := p.secondCopy()
+	second, canWait := p.secondCopy(), p.canWait()
 	for _, m := range p.members(func(fleet.Member) bool { return true }) {
-		if m.Volume == second {
+		p.observe(p.slowLearner(m))
+		switch {
+		case m.Volume == second:
 			p.tend(m, quorum, admission.OneCopy)
-		} else {
+		case slices.Contains(canWait, m.Volume):
+			p.tend(m, quorum, max(class, admission.Repair))
+		default:
 			p.tend(m, quorum, class)
 		}
 	}

@@ -18,6 +18,19 @@ func (m Machine) slowCost() int {
 	return 0
 }
 
+// unsteadyCost is the last of them.
+func (m Machine) unsteadyCost() int {
+	if m.Unsteady {
+		return 1
+	}
+	return 0
+}
+
+// bySteadiness puts the member first whose machine is not unsteady.
+func (p *planner) bySteadiness(a, b fleet.Member) int {
+	return cmp.Compare(p.Machines[p.machineOf(a)].unsteadyCost(), p.Machines[p.machineOf(b)].unsteadyCost())
+}
+
 // byPace puts the member first whose machine is not slow.
 func (p *planner) byPace(a, b fleet.Member) int {
 	return cmp.Compare(p.Machines[p.machineOf(a)].slowCost(), p.Machines[p.machineOf(b)].slowCost())
@@ -52,28 +65,20 @@ func (p *planner) needsSlowVoter() bool {
 	return len(serving) <= fleet.Majority(len(p.voters())) && slices.ContainsFunc(serving, func(m fleet.Member) bool { return p.Machines[p.machineOf(m)].Pace.Slow })
 }
 
-// willCouldBeQuicker reports whether a new will would have an heir on a machine that is not slow, where this one's is. A standby can
-// be replaced once the heir serves, so a will is made again for that only if its machine has long been slow.
+// willCouldBeQuicker reports whether a new will would rest on fewer slow machines than this one, or at least have its heir on none.
+// An heir needs both of its standbys to open.
 func (p *planner) willCouldBeQuicker() bool {
-	slowIn := func(w *fleet.Will) (slow int, lasting bool) {
-		sites := []fleet.Site{w.Voter(w.Heir.Volume).Site}
+	slowIn := func(w *fleet.Will) []int {
+		standbys := 0
 		for _, s := range w.Standbys {
-			sites = append(sites, s.Site)
+			standbys += p.Machines[s.Site.Machine].slowCost()
 		}
-		for _, site := range sites {
-			slow, lasting = slow+p.Machines[site.Machine].slowCost(), lasting || p.Machines[site.Machine].Pace.Lasting
-		}
-		return slow, lasting
+		return []int{p.Machines[w.HeirsMachine()].slowCost(), standbys}
 	}
-	slow, lasting := slowIn(p.next.Will)
-	slowHeir := func(w *fleet.Will) bool { return p.Machines[w.HeirsMachine()].Pace.Slow }
-	if !lasting && !slowHeir(p.next.Will) {
+	slow := slowIn(p.next.Will)
+	if slices.Max(slow) == 0 {
 		return false
 	}
 	next := p.draft(func(m fleet.Member) (fleet.Tenure, fleet.Starts) { return p.next.Will.Voter(m.Volume).Tenure, 0 })
-	if next == nil {
-		return false
-	}
-	fewer, _ := slowIn(next)
-	return lasting && fewer < slow || slowHeir(p.next.Will) && !slowHeir(next)
+	return next != nil && slices.Compare(slowIn(next), slow) < 0
 }

@@ -74,7 +74,7 @@ func TestASlowLeaderHandsOverToAMachineThatIsNotSlow(t *testing.T) {
 	}
 }
 
-func TestAWillIsMadeAgainIfItRestsOnAMachineThatHasLongBeenSlow(t *testing.T) {
+func TestAWillIsMadeAgainIfItRestsOnASlowMachine(t *testing.T) {
 	s := mostlyInOneZone()
 	s.Policy.Wills, s.Policy.Version = true, fleet.Version02
 	draft := func() *fleet.Will {
@@ -86,9 +86,9 @@ func TestAWillIsMadeAgainIfItRestsOnAMachineThatHasLongBeenSlow(t *testing.T) {
 	s.pace(slowForLong, 4)
 	require.False(t, WillDue(s.Observation), "no other machine could keep its standby")
 	s.Machines["m6"] = Machine{Machine: scheduling.Machine{ID: "m6", Zone: "z1", Rack: "r6", Agent: "agent6"}}
-	s.pace(slowNow, 4)
+	s.pace(strain.Verdict{}, 4)
 	require.False(t, WillDue(s.Observation))
-	s.pace(slowForLong, 4)
+	s.pace(slowNow, 4)
 	require.True(t, WillDue(s.Observation))
 	s.Cluster.Will = draft()
 	require.NotContains(t, fmt.Sprint(s.Cluster.Will.Standbys), "m4")

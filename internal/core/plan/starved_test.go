@@ -64,8 +64,9 @@ func TestAVoterWhoseMachineHasJustWokenGetsAMomentToFindItsPeers(t *testing.T) {
 
 func TestAWillGetsAnotherHeirAsSoonAsItsOwnIsOnASlowMachine(t *testing.T) {
 	s := willed(0, 0, 0, 1, 2)
-	first := s.Cluster.Will
 	s.pace(slowNow, 4, 5)
+	s.makeWill() // a standby may have been there
+	first := s.Cluster.Will
 	require.False(t, WillDue(s.Observation), "no survivor is quicker")
 	other := map[fleet.VolumeID]int{vol(4): 5, vol(5): 4}[first.Heir.Volume]
 	s.pace(strain.Verdict{}, other)

@@ -155,7 +155,7 @@ func (p *planner) draft(tenureOf func(fleet.Member) (fleet.Tenure, fleet.Starts)
 		return nil
 	}
 	heir := c.Identity(slices.MinFunc(survivors, func(a, b fleet.Member) int {
-		return cmp.Or(p.byPace(a, b), p.byCalls(a, b), cmp.Compare(a.Address.HeirOrder(), b.Address.HeirOrder()))
+		return cmp.Or(p.byPace(a, b), p.byCalls(a, b), p.bySteadiness(a, b), cmp.Compare(a.Address.HeirOrder(), b.Address.HeirOrder()))
 	}))
 	w.Heir = heir.In(c.NextGeneration(), heir.LineageOf())
 	taken := []fleet.Site{w.Voter(heir.Volume).Site}
@@ -199,11 +199,11 @@ func (p *planner) pickStandby(outside fleet.Place, taken []fleet.Site) (best fle
 			if !machine.mayKeep() || site.Within(outside) || slices.Contains(taken, site) {
 				continue
 			}
-			cost := []int{machine.slowCost(), sharing(taken, site.RackPlace()), sharing(taken, name.Place()), hash(p.Nonce + string(id))}
+			cost := []int{machine.slowCost(), sharing(taken, site.RackPlace()), sharing(taken, name.Place()), machine.unsteadyCost(), hash(p.Nonce + string(id))}
 			if !found || slices.Compare(cost, least) < 0 {
 				best, least, found = site, cost, true
 			}
-			if cost[0]+cost[1] == 0 { // no other machine of the zone is further
+			if cost[0]+cost[1] == 0 && !machine.Unsteady { // no other machine of the zone is further
 				break
 			}
 		}

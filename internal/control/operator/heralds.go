@@ -167,6 +167,19 @@ func (h *heralds) tell(ctx context.Context, c *fleet.Cluster) *message.HeirReply
 	return &reply
 }
 
+// nameHeir lets the gateways send their clients to the heir of a new will, if it has several survivors. Nothing waits for it.
+func (o *Operator) nameHeir(ctx context.Context, c *fleet.Cluster) {
+	survivors := slices.DeleteFunc(slices.Clone(c.Members), func(m fleet.Member) bool { return c.Will.Voter(m.Volume).Tenure == "" })
+	if len(survivors) < 2 {
+		return
+	}
+	for _, m := range survivors {
+		if _, err := ask(ctx, commandTimeout, api.NameHeir, o.Members, m.Address.Control, c.Will.Heir); err != nil {
+			slog.Debug("a survivor was not told of its heir", "volume", m.Volume, "error", err)
+		}
+	}
+}
+
 // showWill lets the heir of a will that has just been made or amended connect to those whom it would call. Nothing waits for it.
 func (o *Operator) showWill(ctx context.Context, c *fleet.Cluster) {
 	word, _ := plan.WordOf(c, nil, o.hints.machines())

@@ -194,6 +194,7 @@ func (w *worker) recorded(ctx context.Context, before, after *reconcile.Record) 
 	}
 	if after.Will.At(fleet.WillMade) && (!before.Will.At(fleet.WillMade) || !slices.Equal(before.Will.Mirrors, after.Will.Mirrors)) {
 		go w.o.showWill(ctx, &after.Cluster)
+		go w.o.nameHeir(ctx, &after.Cluster)
 	}
 	w.o.archiveUpToMirrors(before.Cluster, after.Cluster)
 	if after.Opened != before.Opened {

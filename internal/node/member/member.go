@@ -59,6 +59,8 @@ type member struct {
 	disk   disk
 	pulse  pulse
 	aside  aside
+	// heir is that of the last will that an operator has named.
+	heir atomic.Pointer[fleet.Identity]
 	// changing is held to change the manifest, and what follows from it. Nothing waits under it but for the volume.
 	changing sync.Mutex
 	manifest atomic.Pointer[volume.Manifest]

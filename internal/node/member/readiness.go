@@ -11,6 +11,7 @@ import (
 	"requorum/internal/core/message"
 	"requorum/internal/node/pace"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/rpc"
 )
 
 // waitingAfter is how long a member has been without its leader when it takes no new client. The gateway
@@ -45,6 +46,23 @@ func (m *member) readiness(ctx context.Context, req api.ReadyRequest) (api.Readi
 		return api.IsSlow, nil
 	}
 	return api.IsReady, nil
+}
+
+// news is what else a gateway is told.
+func (m *member) news() api.News {
+	if !m.isBooted() {
+		return api.News{}
+	}
+	heir, own := m.heir.Load(), m.node.identity()
+	return api.News{Leads: m.node.leads(), Heir: heir != nil && heir.Volume == own.Volume && heir.Generation() > own.Generation(), Down: m.lostAddresses()}
+}
+
+func (m *member) noteHeir(_ context.Context, heir fleet.Identity) (none rpc.None, _ error) {
+	if heir.UID != m.Identity.UID {
+		return none, fleet.Refuse(fleet.Mismatch, "this is no member of the cluster of %s", heir.Volume)
+	}
+	m.heir.Store(&heir)
+	return none, nil
 }
 
 // retimeAfter is long, since hundreds of members may share the disk that is slow.

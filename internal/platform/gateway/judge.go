@@ -31,6 +31,8 @@ type word struct {
 	heard, since time.Duration
 	// wasReady is when it last said that it was ready.
 	wasReady time.Duration
+	// served is when it last said that, or that it was slow.
+	served time.Duration
 	// doubted is when doubtFor has passed since its last silence.
 	doubted time.Duration
 	// caughtUp is when one that was ready before that silence no longer goes by the heartbeats that it slept through.
@@ -58,6 +60,9 @@ func (w word) then(readiness api.Readiness, now time.Duration) word {
 	w.readiness, w.heard = readiness, now
 	if readiness == api.IsReady {
 		w.wasReady = now
+	}
+	if readiness == api.IsReady || readiness == api.IsSlow {
+		w.served = now
 	}
 	return w
 }

@@ -61,8 +61,8 @@ type pool struct {
 type backend struct {
 	word
 	weights
-	rank  rank
-	leads bool
+	rank        rank
+	leads, heir bool
 	// down has the peers that it takes for dead, by their peer addresses. condemned is set while another says that of it.
 	down      []string
 	condemned bool
@@ -197,7 +197,7 @@ func (p *pool) judge() {
 			continue
 		}
 		p.damping = p.damping.see(b.word, p.now)
-		if p.damping.holds(b.word, p.now) || b.keepsCrowd(p.now) {
+		if p.damping.holds(b.word, p.now) || b.keepsCrowd(p.now) || p.cannotDoWithout(b) {
 			continue
 		}
 		for _, other := range p.backends {

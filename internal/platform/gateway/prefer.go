@@ -60,21 +60,19 @@ func rankOf(zone, own fleet.Zone, all []fleet.Zone) rank {
 }
 
 // best returns the best placed of the members that are ready, or failing that of those that are slow or just back.
-// Among equals that is the leader, where a write takes a round trip less, and then the survivor that would be the
-// heir of a will, unless the cluster has a crowd. It reports whether some member has yet to say anything. It needs mu.
+// Unless the cluster has a crowd, equals are told apart: first the heir of its will, which would answer first after a recovery, then
+// the leader, where a read takes a round trip less, and then the likeliest heir.
+// It reports whether some member has yet to say anything. It needs mu.
 func (p *pool) best() (best []fleet.Address, unheard bool) {
 	var bar []int
-	few, exposed := p.clients <= crowd, false
-	for _, b := range p.backends {
-		exposed = exposed || b.rank == withMajority
-	}
+	few, heirFirst := p.clients <= crowd, p.prefersHeir()
 	for address, b := range p.backends {
 		unheard = unheard || b.readiness == 0 && !b.missed
 		if b.missed || !b.ready(p.now) && !b.slow(p.now) {
 			continue
 		}
-		cost := []int{costOf(!b.trusted(p.now)), int(b.rank), costOf(!b.leads && few), 0}
-		if few && exposed && b.rank != withMajority {
+		cost := []int{costOf(!b.trusted(p.now)), int(b.rank), costOf(!b.heir && heirFirst), costOf(!b.leads && few), 0}
+		if heirFirst && b.rank != withMajority {
 			cost[len(cost)-1] = address.HeirOrder()
 		}
 		if bar == nil || slices.Compare(cost, bar) < 0 {
@@ -85,6 +83,16 @@ func (p *pool) best() (best []fleet.Address, unheard bool) {
 		}
 	}
 	return best, unheard
+}
+
+// prefersHeir reports whether the cluster has no crowd, and would lose its quorum with one zone. It needs mu.
+func (p *pool) prefersHeir() bool {
+	for _, b := range p.backends {
+		if b.rank == withMajority {
+			return p.clients <= crowd
+		}
+	}
+	return false
 }
 
 func costOf(drawback bool) int {
@@ -99,19 +107,21 @@ func (w word) settled(now time.Duration) bool {
 	return w.trusted(now) && now-w.since >= returnAfter && (w.steady == 0 || now-w.steady >= returnAfterSlow)
 }
 
-// bringBack invites the clients of each member to dial again, if another is better placed. Otherwise every restart of
-// a member would send its clients to another zone for good. No call is cut short for that. It needs mu.
+// bringBack invites the clients of each member to dial again, if another is better placed, or as well placed and the heir. Otherwise
+// every restart of a member would send its clients away for good. No call is cut short for that. It needs mu.
 func (p *pool) bringBack() {
-	best := withMajority
-	for _, b := range p.backends {
-		if b.settled(p.now) {
-			best = min(best, b.rank)
-		}
+	isBetter := func(to, b *backend) bool {
+		return to.settled(p.now) && (to.rank < b.rank || to.rank == b.rank && to.heir && !b.heir && p.prefersHeir())
 	}
 	for address, b := range p.backends {
-		if b.rank > best && b.uninvited && b.ready(p.now) && p.now-b.lastGiven >= returnAfter {
-			b.uninvited = false
-			go p.ask(api.InviteToRedial, address, b.clients())
+		if !b.uninvited || !b.ready(p.now) || p.now-b.lastGiven < returnAfter {
+			continue
+		}
+		for _, to := range p.backends {
+			if b.uninvited && isBetter(to, b) {
+				b.uninvited = false
+				go p.ask(api.InviteToRedial, address, b.clients())
+			}
 		}
 	}
 }

@@ -16,7 +16,7 @@ const stalledAfter = 3 * tick
 func (p *pool) hearNews(b *backend, news api.News) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	b.leads = news.Leads
+	b.leads, b.heir = news.Leads, news.Heir
 	b.unanswered.heard()
 	p.noteLateWord(b)
 	p.hear(b, news.Readiness)

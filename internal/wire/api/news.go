@@ -13,15 +13,18 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// followNews streams a line for each News: its readiness, and then leadsWord and the addresses, with spaces between them.
+// followNews streams a line for each News: its readiness, and then leadsWord, heirWord and the addresses, with spaces between them.
+// A gateway takes a word that it does not know for an address, which no member has.
 var followNews = rpc.New[ReadyRequest, rpc.None]("member/readiness", pki.Platform).Version(2)
 
-const leadsWord = "leads "
+const leadsWord, heirWord = "leads ", "heir "
 
 // News is what a member tells a gateway: at once when it changes, and otherwise every ReadinessEvery.
 type News struct {
 	Readiness Readiness
 	Leads     bool
+	// Heir is set if its cluster's will prefers it to another survivor.
+	Heir bool
 	// Down has the peer addresses of the members that it takes for dead now. Most operators have stopped
 	// hearing their rack or zone, and it has missed them too.
 	Down []string
@@ -32,12 +35,15 @@ func (n News) line() string {
 	if n.Leads {
 		line += leadsWord
 	}
+	if n.Heir {
+		line += heirWord
+	}
 	return line + strings.Join(n.Down, " ") + "\n"
 }
 
 // HandleNews serves Ready and FollowNews. Unless the member is ready, await holds its answer for up to the request's
-// Wait, in case that changes. changed is closed when any of the three may have changed.
-func HandleNews(mux *http.ServeMux, await func(context.Context, ReadyRequest) (Readiness, error), leads func() bool, down func() []string, changed func() <-chan struct{}) {
+// Wait, in case that changes. rest gives the other news, and changed is closed when any may have changed.
+func HandleNews(mux *http.ServeMux, await func(context.Context, ReadyRequest) (Readiness, error), rest func() News, changed func() <-chan struct{}) {
 	Ready.Handle(mux, func(ctx context.Context, req ReadyRequest) (bool, error) {
 		readiness, err := await(ctx, req)
 		return readiness == IsReady, err
@@ -53,7 +59,9 @@ func HandleNews(mux *http.ServeMux, await func(context.Context, ReadyRequest) (R
 			} else if err != nil {
 				break
 			}
-			if line := (News{readiness, leads(), down()}).line(); line != said || !time.Now().Before(due) {
+			news := rest()
+			news.Readiness = readiness
+			if line := news.line(); line != said || !time.Now().Before(due) {
 				if _, err = io.WriteString(w, line); err != nil || http.NewResponseController(w).Flush() != nil {
 					break
 				}
@@ -85,7 +93,8 @@ func FollowNews(ctx context.Context, c *http.Client, addr string, req ReadyReque
 	for lines.Scan() {
 		if line := lines.Text(); line != "" {
 			down, leads := strings.CutPrefix(line[1:], leadsWord)
-			hear(News{Readiness(line[0]), leads, strings.Fields(down)})
+			down, heir := strings.CutPrefix(down, heirWord)
+			hear(News{Readiness: Readiness(line[0]), Leads: leads, Heir: heir, Down: strings.Fields(down)})
 		}
 	}
 	return lines.Err()

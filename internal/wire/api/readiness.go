@@ -39,7 +39,7 @@ const (
 
 // HandleReadiness is HandleNews for a stand-in that never leads, and knows of no member that is down.
 func HandleReadiness(mux *http.ServeMux, await func(context.Context, ReadyRequest) (Readiness, error)) {
-	HandleNews(mux, await, func() bool { return false }, func() []string { return nil }, func() <-chan struct{} { return nil })
+	HandleNews(mux, await, func() News { return News{} }, func() <-chan struct{} { return nil })
 }
 
 // closelyEvery is how often a member in an election or a recovery is asked. A whole recovery can fit

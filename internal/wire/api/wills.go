@@ -45,6 +45,9 @@ var (
 // PrepareCarry tells a member what it may soon be carried as, and with which mirrors. It changes nothing that counts.
 var PrepareCarry = rpc.New[message.MirrorsRequest, rpc.None]("member/prepare-carry", pki.Agent)
 
+// NameHeir tells a survivor who the heir of its cluster's new will is. It only passes that on to the gateways.
+var NameHeir = rpc.New[fleet.Identity, rpc.None]("member/name-heir", pki.Operator)
+
 // AlarmRequest names a survivor, and the members that are said to be down.
 type AlarmRequest struct {
 	Volume fleet.VolumeID   `json:"volume"`

@@ -12,6 +12,7 @@ import (
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
+	"requorum/internal/core/mirror"
 	"requorum/internal/core/plan"
 	"requorum/internal/core/reconcile"
 	"requorum/internal/wire/api"
@@ -158,6 +159,8 @@ func (h *heralds) tell(ctx context.Context, c *fleet.Cluster) *message.HeirReply
 	if !inEffect || slices.ContainsFunc(c.Members, unheard) {
 		return nil
 	}
+	standby := c.Will.Standbys[0]
+	word.StandbysFrom = h.o.judgeStandby(c, standby.Site.Machine, mirror.Ref{ID: standby.ID, Of: c.Will.Heir}).From
 	word.DownSince = detect.BeganByVerdict(*c, time.Now(), h.o.hints.sighting, h.o.listener.machineDown)
 	reply, err := ask(ctx, reconcile.ResendAfter, api.TellHeir, h.o.Agents, word.Agents[c.Will.HeirsMachine()], word)
 	if err != nil {

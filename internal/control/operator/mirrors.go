@@ -39,13 +39,17 @@ func (o *Operator) judgeMirrors(ctx context.Context, refs []mirror.Ref) ([]mirro
 				}
 			}
 		} else if r.Will.HasStandby(ref.ID, keeper) {
-			standings[i] = o.store.JudgeMirror(o.hints.floorsOf, keeper, ref).ReachingBackTo(o.archiving(&r.Cluster).Spares())
+			standings[i] = o.judgeStandby(&r.Cluster, keeper, ref)
 		} else {
 			standings[i] = o.judgeUnlisted(ctx, keeper, ref)
 			standings[i].Unnamed = o.store.JudgeMirror(o.hints.floorsOf, keeper, ref).Unnamed
 		}
 	}
 	return standings, nil
+}
+
+func (o *Operator) judgeStandby(c *fleet.Cluster, keeper fleet.MachineID, ref mirror.Ref) mirror.Standing {
+	return o.store.JudgeMirror(o.hints.floorsOf, keeper, ref).ReachingBackTo(o.archiving(c).Spares())
 }
 
 // mayBeNew reports whether a generation's first write may be waiting for that mirror.

@@ -135,4 +135,6 @@ type CarryRequest struct {
 	// Certificate is set by an heir, since the ledger does not have it yet. The volume and each mirror keep it, from
 	// before their first entry of the generation (rule 23).
 	Certificate *fleet.Certificate `json:"certificate,omitzero"`
+	// StandbysFrom is as in the heir's word.
+	StandbysFrom fleet.Index `json:"standbysFrom,omitzero"`
 }

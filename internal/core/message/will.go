@@ -22,6 +22,8 @@ type Word struct {
 	Floors fleet.Floors `json:"floors,omitempty"`
 	// Agents has the address of the agent on each of the will's Machines.
 	Agents map[fleet.MachineID]string `json:"agents"`
+	// StandbysFrom is the entry that the standbys should begin after, as the sender would tell their keepers now. It may be zero.
+	StandbysFrom fleet.Index `json:"standbysFrom,omitzero"`
 	// DownSince is when the sender first missed the quorum.
 	DownSince time.Time `json:"downSince,omitzero"`
 }

@@ -11,8 +11,8 @@ import (
 // can avoid many more: all that have lately been among the worst (journal/decisions/no-voter-to-spare.md).
 
 const (
-	// A machine's recent figures reach back for about recentFor, which is as long as a recovered cluster has no voter to spare.
-	recentFor = 15 * time.Second
+	// A machine's recent figures reach back for about recentFor. Older ones foretold less on the hosts of a real run.
+	recentFor = 5 * time.Second
 	// One machine in unsteadyShare is unsteady for its waits, and one for its withheld CPU. The rest have room for their work.
 	unsteadyShare = 4
 	// No write would notice less than leastWaited and leastWithheld, so in a calm fleet every machine is steady.

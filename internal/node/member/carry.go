@@ -77,6 +77,7 @@ func (m *member) enterGeneration(req message.CarryRequest) (*carrying, error) {
 	m.node.self.Store(&req.To)
 	log.set.Enter(req.To)
 	log.set.Attest(req.Certificate)
+	log.set.BeginAfter(req.StandbysFrom)
 	log.set.Note(req.To, next.Mirrors)
 	m.seeStanding()
 	if !repeated || m.carrying.failed() {

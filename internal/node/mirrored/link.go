@@ -139,8 +139,8 @@ func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 		l.since = time.Now()
 		return nil
 	}
-	if s.config.Enough != nil && !s.config.Opened() {
-		first.Hello.From = max(first.Hello.From, s.config.Enough())
+	if !s.config.Opened() {
+		first.Hello.From = max(first.Hello.From, s.enough())
 	}
 	theirs, err := s.recall(l, *first.Hello, exchange)
 	if err == nil {

@@ -583,3 +583,28 @@ func TestOnlyAMirrorThatAGenerationOpensOnLeavesOutWhatIsArchived(t *testing.T) 
 		})
 	}
 }
+
+func TestAStandbyBeginsWhereTheWordSaysIfThatIsLaterThanItsKeeperAsks(t *testing.T) {
+	for name, c := range map[string]struct {
+		opening, sealed bool
+		base            fleet.Index
+	}{
+		"in the heir's generation": {opening: true, base: 280},
+		"once that has opened":     {base: first.Index},
+		"in a later generation":    {opening: true, sealed: true, base: 250},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := behindBy(t, newMachine(t), 300)
+			m.enough = 250
+			m.opening.Store(c.opening)
+			m.BeginAfter(280)
+			if c.sealed {
+				m.Enter(fleet.Identity{})
+				m.Enter(self)
+			}
+			m.Note(self, noted)
+			require.NoError(t, m.Aligned(t.Context()))
+			require.Equal(t, c.base, m.Status()[0].Base, name)
+		})
+	}
+}

@@ -75,6 +75,8 @@ type Set struct {
 	notes  fleet.MirrorNotes
 	links  []*link
 	waits  waits
+	// from is as in BeginAfter.
+	from fleet.Index
 }
 
 // New returns the set of a member that is about to start, with the state and the notes on its volume.
@@ -124,7 +126,7 @@ func (s *Set) Enter(next fleet.Identity) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if next != s.of {
-		s.of, s.notes, s.state.Certificate = next, fleet.MirrorNotes{}, nil
+		s.of, s.notes, s.state.Certificate, s.from = next, fleet.MirrorNotes{}, nil, 0
 		s.note(fleet.MirrorNotes{}, false)
 	}
 }
@@ -134,6 +136,24 @@ func (s *Set) Attest(certificate *fleet.Certificate) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.state.Certificate = certificate
+}
+
+// BeginAfter spares the mirrors that the generation just entered opens on all entries up to one. A standby's keeper asks for what
+// the ledger told it some seconds ago, and the first write would wait for all that the cluster has taken since.
+func (s *Set) BeginAfter(from fleet.Index) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.from = from
+}
+
+// enough is the entry before which a mirror that a generation opens on needs none.
+func (s *Set) enough() (from fleet.Index) {
+	if s.config.Enough != nil {
+		from = s.config.Enough()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return max(from, s.from)
 }
 
 // Save has local sync the save to the volume while the mirrors sync it too, and returns when all have.

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -88,7 +90,7 @@ func drillCommand(g *globals) *cobra.Command {
 			if passive && cmd.Flags().Changed("dir") {
 				return fleet.Refuse(fleet.Invalid, "a running fleet has its gateways already: give it world.passiveGateway when it is made")
 			}
-			if err := errors.Join(files.check(), parseShard(shard, &o), parseStart(start, &o)); err != nil {
+			if err := errors.Join(files.check(), parseShard(shard, &o), chooseStart(start, cmd.InOrStdin(), &o)); err != nil {
 				return err
 			}
 			// REQUORUM_DIR is not enough: a drill breaks a running fleet only when it is named.
@@ -119,7 +121,7 @@ func drillCommand(g *globals) *cobra.Command {
 	flags.StringArrayVar(&operatorFlags, "operator-flag", nil, "a flag for the operators, such as --warm=false; may be repeated")
 	flags.StringVar(&shard, "shard", "", "with --dir: send the traffic of shard I/N, counted from 0; shard 0 injects the faults")
 	flags.BoolVar(&o.LoadOnly, "load-only", false, "with --dir: load the scenario's data and stop, so that a later run can start on time")
-	flags.StringVar(&start, "start", "", "when the traffic begins, as Unix seconds or RFC 3339 (default: once the data is loaded)")
+	flags.StringVar(&start, "start", "", "when the traffic begins, as Unix seconds or RFC 3339, or - to read that from standard input once ready (default: once the data is loaded)")
 	flags.BoolVar(&o.Outside, "outside-faults", false, "with --dir and --start: inject nothing, since something else will, on time")
 	files.flags(cmd)
 	cmd.AddCommand(drillMergeCommand(g), drillMeterCommand(), drillPlotCommand(), drillFleetCommand(), drillAgeCommand(), drillMemberCommand(), drillCrowdsCommand())
@@ -140,20 +142,42 @@ func parseShard(text string, o *drill.Options) error {
 	return nil
 }
 
-func parseStart(text string, o *drill.Options) error {
-	if text == "" {
-		return nil
+func chooseStart(text string, input io.Reader, o *drill.Options) (err error) {
+	switch text {
+	case "":
+	case "-":
+		o.AskStart = func(ctx context.Context) (time.Time, error) { return readStart(ctx, input) }
+	default:
+		o.Start, err = parseStart(text)
 	}
-	var err error
+	return err
+}
+
+func readStart(ctx context.Context, input io.Reader) (time.Time, error) {
+	line := make(chan string, 1)
+	go func() { // a read can't be interrupted
+		lines := bufio.NewScanner(input)
+		lines.Scan() // with no line, the empty text is refused
+		line <- strings.TrimSpace(lines.Text())
+	}()
+	select {
+	case text := <-line:
+		return parseStart(text)
+	case <-ctx.Done():
+		return time.Time{}, context.Cause(ctx)
+	}
+}
+
+func parseStart(text string) (start time.Time, err error) {
 	if seconds, notNumber := strconv.ParseInt(text, 10, 64); notNumber == nil {
-		o.Start = time.Unix(seconds, 0)
-	} else if o.Start, err = time.Parse(time.RFC3339, text); err != nil {
-		return fleet.Refuse(fleet.Invalid, "--start must be Unix seconds or look like 2030-01-02T15:04:05Z, not %q", text)
+		start = time.Unix(seconds, 0)
+	} else if start, err = time.Parse(time.RFC3339, text); err != nil {
+		return time.Time{}, fleet.Refuse(fleet.Invalid, "--start must be Unix seconds or look like 2030-01-02T15:04:05Z, not %q", text)
 	}
-	if wait := time.Until(o.Start); wait < 0 || wait > 24*time.Hour {
-		return fleet.Refuse(fleet.Invalid, "--start must be within the next day, and is %s", o.Start.Format(time.RFC3339))
+	if wait := time.Until(start); wait < 0 || wait > 24*time.Hour {
+		return time.Time{}, fleet.Refuse(fleet.Invalid, "--start must be within the next day, and is %s", start.Format(time.RFC3339))
 	}
-	return nil
+	return start, nil
 }
 
 func loadReports(paths []string) (reports []*report.Report, err error) {

@@ -1,10 +1,16 @@
 package cli
 
 import (
+	"context"
+	"fmt"
+	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"requorum/internal/lab/drill"
 )
 
 func TestDrillRefusesWrongInputBeforeItStartsAnything(t *testing.T) {
@@ -25,4 +31,24 @@ func TestDrillRefusesWrongInputBeforeItStartsAnything(t *testing.T) {
 		require.Equal(t, exitUsage, execute(t.Context(), strings.Fields("drill "+args), &out, &out), args)
 		require.Contains(t, out.String(), want)
 	}
+}
+
+func TestDrillReadsItsStartTimeWhenAsked(t *testing.T) {
+	var o drill.Options
+	input, typed := io.Pipe()
+	require.NoError(t, chooseStart("-", input, &o))
+	want := time.Now().Add(time.Hour).Truncate(time.Second)
+	go fmt.Fprintln(typed, want.Unix())
+	start, err := o.AskStart(t.Context())
+	require.NoError(t, err)
+	require.WithinDuration(t, want, start, 0)
+
+	ended, end := context.WithCancel(t.Context())
+	end()
+	_, err = o.AskStart(ended)
+	require.ErrorIs(t, err, context.Canceled, "an interrupt must end the wait")
+
+	require.NoError(t, typed.Close())
+	_, err = o.AskStart(t.Context())
+	require.ErrorContains(t, err, "must be Unix seconds")
 }

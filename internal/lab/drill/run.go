@@ -54,6 +54,8 @@ type Options struct {
 	Outside       bool
 	// Start is when the traffic begins. It defaults to as soon as the data is loaded.
 	Start time.Time
+	// AskStart, if set, is called once everything is ready, and gives Start. Shards take very different times to get there.
+	AskStart func(context.Context) (time.Time, error)
 	// Log is told what is happening, a line at a time.
 	Log func(string)
 	// Settled, if set, is called when the traffic has stopped and the fleet still runs. Its error fails the run.
@@ -143,12 +145,13 @@ func Run(ctx context.Context, sc Scenario, o Options) (r *report.Report, err err
 func (o Options) check(sc *Scenario) error {
 	simple := !slices.ContainsFunc(sc.Faults, func(s Step) bool { return s.When != "" || !s.byPerson() && (!s.simulated() || s.perCluster()) })
 	timed := !slices.ContainsFunc(sc.Faults, func(s Step) bool { return s.simulated() && (s.At < leastCalm || s.After != 0) })
+	hasStart := !o.Start.IsZero() || o.AskStart != nil
 	switch {
 	case o.Shard < 0 || o.Shard >= o.Shards || o.Shards > len(sc.Fleet.Clusters):
 		return fleet.Refuse(fleet.Invalid, "there is no shard %d/%d of %d clusters; shards count from 0", o.Shard, o.Shards, len(sc.Fleet.Clusters))
-	case o.LoadOnly && (!o.Attach || !o.Start.IsZero()):
+	case o.LoadOnly && (!o.Attach || hasStart):
 		return fleet.Refuse(fleet.Invalid, "only loading the data needs a running fleet, and takes no start time")
-	case (o.Shards > 1 || o.Outside) && !o.LoadOnly && (!o.Attach || o.Start.IsZero()):
+	case (o.Shards > 1 || o.Outside) && !o.LoadOnly && (!o.Attach || !hasStart):
 		return fleet.Refuse(fleet.Invalid, "shards and outside faults need a running fleet and a common start time")
 	case (o.Shards > 1 || o.Outside) && !timed:
 		return fleet.Refuse(fleet.Invalid, "with shards or outside faults, every fault needs `at`, of 1s or more, and none may have `after`")
@@ -280,6 +283,17 @@ func (d *Drill) prepare(ctx context.Context) error {
 		d.logf("%d clusters no longer lie where their layouts say, such as %s", len(names), names[0])
 	}
 	d.measureHardware(ctx)
+	return d.awaitStart(ctx)
+}
+
+// awaitStart sets the epoch, and returns when it has come.
+func (d *Drill) awaitStart(ctx context.Context) (err error) {
+	if ask := d.options.AskStart; ask != nil {
+		d.logf("ready for the start time")
+		if d.options.Start, err = ask(ctx); err != nil {
+			return err
+		}
+	}
 	// Add keeps the monotonic clock, which a time that was typed lacks.
 	d.epoch = time.Now()
 	if !d.options.Start.IsZero() {

@@ -164,6 +164,7 @@ func (d *Drill) othersWhole(ctx context.Context) error {
 // awaitHealthy keeps the traffic from starting on a fleet that is still busy with something else.
 func (d *Drill) awaitHealthy(ctx context.Context) error {
 	var stranger error
+	mirrors := mirrorWait{}
 	err := d.poll(ctx, d.lookEvery(), func() (err error) {
 		if err := d.look(ctx); err != nil {
 			return err
@@ -178,15 +179,17 @@ func (d *Drill) awaitHealthy(ctx context.Context) error {
 		members := membersByCluster(d.original)
 		for _, c := range d.clusters {
 			if n := len(members[c.spec.Name]); n != c.spec.Members {
+				delete(mirrors, c)
 				return fmt.Errorf("%s has %d processes before any fault, and the scenario gives it %d members", c.spec.Name, n, c.spec.Members)
 			}
 			if c.view.State != message.Healthy {
+				delete(mirrors, c)
 				return fmt.Errorf("%s is %s before any fault", c.spec.Name, c.view.State)
 			}
-			if c.view.MirrorsDue {
-				return fmt.Errorf("%s lacks its mirrors before any fault", c.spec.Name)
-			}
 			c.initial, c.before, c.viewed, c.wholeSince = c.view.Generation, c.view.Generation, 0, 0
+		}
+		if due := mirrors.stillDue(d.clusters); len(due) > 0 {
+			return fmt.Errorf("%s lacks its mirrors before any fault", due[0].spec.Name)
 		}
 		return nil
 	})
@@ -245,7 +248,7 @@ func (d *Drill) progress() string {
 	return fmt.Sprintf("%d of %d writable, %d at full size, %d in a new generation, %d blocked", writable, len(d.clusters), whole, renewed, blocked)
 }
 
-// unsettled says how a cluster falls short of an outcome, or returns nil. The caller holds d.mu.
+// unsettled says how a cluster falls short of an outcome, apart from its mirrors, or returns nil. The caller holds d.mu.
 func (d *Drill) unsettled(c *cluster, outcome Outcome, probes []history.Op) error {
 	steady := history.Total(history.Outages(probes, d.last, d.scenario.Steady)) != history.Never
 	quiet := d.now() - d.scenario.Steady
@@ -260,20 +263,27 @@ func (d *Drill) unsettled(c *cluster, outcome Outcome, probes []history.Op) erro
 		return fmt.Errorf("%s is not steadily writable, and is shown as %s", c.spec.Name, c.view.State)
 	case outcome != Degraded && !c.whole():
 		return fmt.Errorf("%s is not at full size: it is %s with %d of %d voters", c.spec.Name, c.view.State, c.view.Voters, c.spec.Members)
-	case outcome != Degraded && c.view.MirrorsDue:
-		return fmt.Errorf("%s is at full size, and lacks its mirrors", c.spec.Name)
 	}
 	return nil
 }
 
 // survey takes every cluster's probes so far, and says which fall short of their outcomes.
-func (d *Drill) survey() (short []error) {
+func (d *Drill) survey(mirrors mirrorWait) (short []error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, c := range d.clusters {
 		c.probes = c.tenant.Probes()
 		if err := d.unsettled(c, c.group.Outcome, c.probes); err != nil {
 			short = append(short, err)
+			delete(mirrors, c)
+		}
+	}
+	if len(short) > 0 {
+		return short
+	}
+	for _, c := range mirrors.stillDue(d.clusters) {
+		if c.group.Outcome != Degraded && c.view.State != message.Blocked {
+			short = append(short, c.lacksMirrors())
 		}
 	}
 	return short
@@ -290,8 +300,9 @@ func (d *Drill) settle(ctx context.Context) {
 		return
 	}
 	var short []error
+	mirrors := mirrorWait{}
 	settled := func() error {
-		short = d.survey()
+		short = d.survey(mirrors)
 		if d.rival != nil && d.rival.Err() != nil {
 			return nil // there is nothing more to wait for
 		}
@@ -301,6 +312,7 @@ func (d *Drill) settle(ctx context.Context) {
 		return d.othersWhole(ctx) // which is for their own shards to report
 	}
 	if d.poll(ctx, 2*d.lookEvery(), settled) == nil && d.scenario.Linger > 0 && sleep(ctx, d.scenario.Linger) == nil {
+		clear(mirrors)
 		_ = d.poll(ctx, 2*d.lookEvery(), settled) // short has the detail
 	}
 	if d.rival != nil && d.rival.Err() != nil {

@@ -327,7 +327,10 @@ func (d *Drill) attend(ctx context.Context, s Step, c *cluster) error {
 	return d.poll(ctx, d.lookEvery(), func() error {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		return d.unsettled(c, Serves, c.tenant.Probes())
+		if err := d.unsettled(c, Serves, c.tenant.Probes()); err != nil || !c.view.MirrorsDue {
+			return err
+		}
+		return c.lacksMirrors()
 	})
 }
 

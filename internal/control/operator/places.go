@@ -3,11 +3,14 @@ package operator
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/plan"
+	"requorum/internal/core/strain"
+	"requorum/internal/node/limits"
 	"requorum/internal/wire/echo"
 	"requorum/internal/wire/pki"
 	"requorum/internal/wire/rpc"
@@ -16,11 +19,27 @@ import (
 // timeEchoes keeps a link to each machine that the judge samples.
 func (h *hints) timeEchoes(ctx context.Context) {
 	links := rpc.NewLinkClient(h.o.Credentials, pki.Agent)
+	withheld := ownWithheld(ctx)
 	keepEach(ctx, h.judge.Sampled, func(ctx context.Context, id fleet.MachineID) {
 		h.keepLink(ctx, id, func(agent string) error {
-			return echo.Run(ctx, links, agent, func(e detect.Echo) time.Duration { return h.judge.Echoed(id, e) })
+			return echo.Run(ctx, links, agent, func(e detect.Echo) time.Duration {
+				e.Withheld = max(withheld(), h.strains.of(id).Withheld)
+				return h.judge.Echoed(id, e)
+			})
 		})
 	})
+}
+
+// ownWithheld returns a reader of the share of this host's CPU time that has lately been withheld.
+func ownWithheld(ctx context.Context) func() strain.Percent {
+	var share atomic.Uint32
+	var was strain.Counters
+	go every(ctx, detect.Timeout, func() {
+		now := limits.Host.Counters(0)
+		share.Store(uint32(now.Since(was, detect.Timeout).Withheld))
+		was = now
+	})
+	return func() strain.Percent { return strain.Percent(share.Load()) }
 }
 
 // inSickZone reports whether an operator is, by the verdicts of most. If each went by its own, some clusters could have no operator, or two.

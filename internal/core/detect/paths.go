@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/strain"
 )
 
 // An operator times echoes from a few machines of each rack, to learn which places the network serves poorly.
@@ -35,6 +36,14 @@ type Echo struct {
 	// Least is the shortest round trip that the connection has seen.
 	Least time.Duration
 	Lost  bool
+	// Withheld is the larger share of CPU time that either end's host is being denied.
+	Withheld strain.Percent
+}
+
+// excused is how late a hypervisor may have made the echo. It stops a machine's kernel too, which then can't say for how long it kept a packet.
+// On real hosts the delays grew with the square of the share (journal/decisions/where-the-fleet-breaks.md).
+func (e Echo) excused() time.Duration {
+	return Timeout * time.Duration(e.Withheld*e.Withheld) / (100 * 100)
 }
 
 // View is what one operator makes of its own echoes. A zone in neither list is unmeasured, or in some trouble.
@@ -158,7 +167,7 @@ func (ps *paths) take(id fleet.MachineID, e Echo) time.Duration {
 		zone.least = min(zone.least, e.Least)
 	}
 	p.tally[0].all++
-	if e.Lost || e.Took > zone.least+slowBy {
+	if e.Lost || e.Took > zone.least+slowBy+e.excused() {
 		p.tally[0].bad++
 		zone.alert = 3
 	} else {
@@ -195,12 +204,14 @@ func (ps *paths) endRound(from fleet.Zone) View {
 	for _, zone := range slices.Sorted(maps.Keys(in)) {
 		ps.zones[zone].alert = max(0, ps.zones[zone].alert-1)
 		measured := slices.Concat(slices.Collect(maps.Values(in[zone]))...)
+		if poor(measured, badRounds) {
+			view.Poor = append(view.Poor, zone)
+			continue // though it may be clear without the oldest round. A view with one zone in both lists would be its own witness.
+		}
 		if len(measured) > 0 && ps.clear(Verdict{Health: Sick, Zone: zone}) {
 			view.Well = append(view.Well, zone)
 		}
-		if poor(measured, badRounds) {
-			view.Poor = append(view.Poor, zone)
-		} else if racks := poorRacks(in[zone]); len(racks) > 0 {
+		if racks := poorRacks(in[zone]); len(racks) > 0 {
 			view.PoorRacks[zone] = racks
 		}
 	}

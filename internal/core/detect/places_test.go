@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/strain"
 )
 
 // region has a judge in each of z0, z1 and z2, and zones of four racks of three machines.
@@ -23,6 +24,8 @@ type region struct {
 	loss  func(from fleet.Zone, to fleet.Site) float64
 	delay func(from fleet.Zone, to fleet.Site) time.Duration
 	dead  []string
+	// withheld is of the more starved end.
+	withheld func(from fleet.Zone, to fleet.Site) strain.Percent
 	// unprobed keeps the dead suspect.
 	unprobed bool
 }
@@ -31,7 +34,7 @@ func zone(i int) fleet.Zone { return fleet.Zone(fmt.Sprint("z", i)) }
 
 func newRegion(zones int, seed uint64) *region {
 	r := &region{now: time.Unix(1e9, 0), due: map[[2]int]time.Time{}, random: rand.New(rand.NewPCG(seed, 0))}
-	r.loss, r.delay = across("", 0.0), across("", time.Duration(0))
+	r.loss, r.delay, r.withheld = across("", 0.0), across("", time.Duration(0)), across("", strain.Percent(0))
 	for i := range zones * 12 {
 		rack := fmt.Sprint(zone(i/12), "r", i%12/3)
 		r.sites = append(r.sites, fleet.Site{Zone: zone(i / 12), Rack: fleet.Rack(rack), Machine: fleet.MachineID(fmt.Sprint(rack, "m", i%3))})
@@ -69,7 +72,7 @@ func (r *region) hear(i int) {
 		}
 		if alive && !r.now.Before(r.due[[2]int{i, n}]) {
 			way := time.Millisecond + r.delay(zone(i), site)
-			e := Echo{Took: way, Least: way}
+			e := Echo{Took: way, Least: way, Withheld: r.withheld(zone(i), site)}
 			for wait := 200 * time.Millisecond; r.random.Float64() < r.loss(zone(i), site); wait *= 2 {
 				e.Took += wait
 			}

@@ -235,6 +235,7 @@ components:
         watchProgress: {type: string, examples: [5s]}
         logLevel: {type: string, enum: [debug, info, warn, error]}
         limits: {$ref: "#/components/schemas/Limits"}
+        gateway: {type: string, enum: [pass, retry], description: "With retry, the gateways end TLS, and send calls again when a member is lost."}
         clientCA: {type: string, description: "The PEM certificates of the tenant's own authorities, whose clients the cluster admits too."}
     Limits:
       type: object

@@ -23,6 +23,8 @@ type Spec struct {
 	WatchProgress string `json:"watchProgress,omitempty"`
 	LogLevel      string `json:"logLevel,omitempty"`
 	Limits        Limits `json:"limits,omitzero"`
+	// Gateway is pass or retry.
+	Gateway string `json:"gateway,omitempty"`
 	// ClientCA has the PEM certificates of the tenant's own authorities, whose clients the cluster admits too.
 	ClientCA string `json:"clientCA,omitempty"`
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -71,6 +72,7 @@ func drillCommand(g *globals) *cobra.Command {
 		shard, start  string
 		operatorFlags []string
 		passive       bool
+		gateway       string
 	)
 	cmd := &cobra.Command{
 		Use: "drill SCENARIO", Short: "Run a scenario's traffic and faults, and judge what clients saw", Args: cobra.ExactArgs(1),
@@ -90,7 +92,7 @@ func drillCommand(g *globals) *cobra.Command {
 			if passive && cmd.Flags().Changed("dir") {
 				return fleet.Refuse(fleet.Invalid, "a running fleet has its gateways already: give it world.passiveGateway when it is made")
 			}
-			if err := errors.Join(files.check(), parseShard(shard, &o), chooseStart(start, cmd.InOrStdin(), &o)); err != nil {
+			if err := errors.Join(files.check(), parseShard(shard, &o), chooseStart(start, cmd.InOrStdin(), &o), chooseGateway(gateway, sc, cmd.Flags().Changed("dir"))); err != nil {
 				return err
 			}
 			// REQUORUM_DIR is not enough: a drill breaks a running fleet only when it is named.
@@ -117,6 +119,7 @@ func drillCommand(g *globals) *cobra.Command {
 	flags.StringVar(&o.Contender, "contender", report.Requorum, "what recovers the clusters: requorum, restore, force or reattach")
 	flags.BoolVar(&o.StockClient, "stock-client", false, "give the clients etcd's default settings: no keep-alive, and gRPC's own back-off")
 	flags.BoolVar(&passive, "passive-gateway", false, "put the clusters behind a balancer that resets no connection")
+	flags.StringVar(&gateway, "gateway", "", "give every cluster this gateway, pass or retry (default: as in the scenario)")
 	flags.BoolVar(&o.Keep, "keep", false, "keep the fleet's directory, with its logs and every history")
 	flags.StringArrayVar(&operatorFlags, "operator-flag", nil, "a flag for the operators, such as --warm=false; may be repeated")
 	flags.StringVar(&shard, "shard", "", "with --dir: send the traffic of shard I/N, counted from 0; shard 0 injects the faults")
@@ -126,6 +129,21 @@ func drillCommand(g *globals) *cobra.Command {
 	files.flags(cmd)
 	cmd.AddCommand(drillMergeCommand(g), drillMeterCommand(), drillPlotCommand(), drillFleetCommand(), drillAgeCommand(), drillMemberCommand(), drillCrowdsCommand())
 	return cmd
+}
+
+func chooseGateway(name string, sc *drill.Scenario, running bool) error {
+	switch {
+	case name == "":
+		return nil
+	case !slices.Contains(fleet.Gateways, name):
+		return fleet.Refuse(fleet.Invalid, "--gateway is pass or retry, and not %.20q", name)
+	case running:
+		return fleet.Refuse(fleet.Invalid, "a running fleet's clusters have chosen their gateway already: change that with `requorum apply`")
+	}
+	for i := range sc.Fleet.Clusters {
+		sc.Fleet.Clusters[i].Tuning.Retry = name == fleet.GatewayRetry
+	}
+	return nil
 }
 
 func parseShard(text string, o *drill.Options) error {

@@ -61,6 +61,7 @@ spec:
                   type: string
                   pattern: '^([0-9]{1,6}(ms|s|m|h))+$'
                   description: How often an idle watch that asks for it is told the revision. The default is 10m.
+                gateway: {type: string, enum: [pass, retry], description: "With retry, the gateways end TLS, and send calls again when a member is lost."}
                 logLevel: {type: string, enum: [debug, info, warn, error]}
                 limits:
                   type: object

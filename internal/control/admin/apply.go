@@ -196,6 +196,9 @@ func compare(records []*ledger.Record, specs []fleet.Spec) (api.Applied, error) 
 	return applied, nil
 }
 
+// leastQuotaForTickets is well over the most that they can take, since no compaction frees that.
+const leastQuotaForTickets = 128 << 20
+
 // checkSpec is for every way that a spec comes in. had is zero for a new cluster.
 func checkSpec(spec, had fleet.Spec) error {
 	if err := fleetfile.CheckLimits(spec, had); err != nil {
@@ -208,6 +211,8 @@ func checkSpec(spec, had fleet.Spec) error {
 		return fleet.Refuse(fleet.Invalid, "the clientCA of %q must have nothing but its certificates, each once", spec.Name)
 	case spec.Members != 3 && spec.Members != 5:
 		return fleet.Refuse(fleet.Invalid, "%q asks for %d members, and a cluster has 3 or 5", spec.Name, spec.Members)
+	case spec.Tuning.Retry && spec.Tuning.QuotaBytes != 0 && spec.Tuning.QuotaBytes < leastQuotaForTickets:
+		return fleet.Refuse(fleet.Invalid, "%q has `gateway: retry`, which needs a quota of at least %d MiB for its tickets", spec.Name, leastQuotaForTickets>>20)
 	case spec.Tuning.LogLevel != "" && !slices.Contains(fleet.LogLevels, spec.Tuning.LogLevel):
 		return fleet.Refuse(fleet.Invalid, "%q has the log level %.20q, which is not one of %v", spec.Name, spec.Tuning.LogLevel, fleet.LogLevels)
 	}
@@ -219,6 +224,9 @@ func checkVersion(v fleet.Version, specs ...fleet.Spec) error {
 	for _, spec := range specs {
 		if (spec.Limits != (fleet.Limits{}) || spec.ClientCA != "") && v < fleet.Version02 {
 			return fleet.Refuse(fleet.Invalid, "%q has limits or a clientCA, which release 0.1 can't obey. Run `requorum upgrade finish` first", spec.Name)
+		}
+		if spec.Tuning.Retry && v < fleet.Version02 {
+			return fleet.Refuse(fleet.Invalid, "%q has `gateway: retry`, which release 0.1 can't obey. Run `requorum upgrade finish` first", spec.Name)
 		}
 		if spec.Pool != "" && v < fleet.Version02 {
 			return fleet.Refuse(fleet.Invalid, "%q has a pool, which release 0.1 can't obey. Run `requorum upgrade finish` first", spec.Name)

@@ -33,6 +33,7 @@ func changes(was, is fleet.Spec) (all []api.FieldChange) {
 	field("maxTxnOps", was.Tuning.TxnOps, is.Tuning.TxnOps)
 	field("watchProgress", was.Tuning.WatchProgress, is.Tuning.WatchProgress)
 	field("logLevel", cmp.Or(was.Tuning.LogLevel, "error"), cmp.Or(is.Tuning.LogLevel, "error"))
+	field("gateway", cmp.Or(was.Tuning.Gateway(), "pass"), cmp.Or(is.Tuning.Gateway(), "pass"))
 	field("limits.writesPerSecond", count(was.Limits.WritesPerSecond), count(is.Limits.WritesPerSecond))
 	field("limits.bytesPerSecond", quota(was.Limits.BytesPerSecond), quota(is.Limits.BytesPerSecond))
 	field("limits.connections", count(was.Limits.Connections), count(is.Limits.Connections))

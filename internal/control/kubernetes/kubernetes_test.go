@@ -142,9 +142,9 @@ func TestASpecHasAFleetFilesTuningAndItsLimits(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(text), &c.Spec))
 		return c.fleetSpec("shop")
 	}
-	spec, err := read(`{"quota": "8Gi", "compaction": "5m", "maxRequest": "1.5Mi", "maxTxnOps": 500, "watchProgress": "500ms", "logLevel": "warn"}`)
+	spec, err := read(`{"quota": "8Gi", "compaction": "5m", "maxRequest": "1.5Mi", "maxTxnOps": 500, "watchProgress": "500ms", "logLevel": "warn", "gateway": "retry"}`)
 	require.NoError(t, err)
-	require.Equal(t, fleet.Tuning{QuotaBytes: 8 << 30, Compaction: 5 * time.Minute, RequestBytes: 3 << 19, TxnOps: 500, WatchProgress: time.Second / 2, LogLevel: "warn"}, spec.Tuning)
+	require.Equal(t, fleet.Tuning{QuotaBytes: 8 << 30, Compaction: 5 * time.Minute, RequestBytes: 3 << 19, TxnOps: 500, WatchProgress: time.Second / 2, LogLevel: "warn", Retry: true}, spec.Tuning)
 	spec, err = read(`{"limits": {"writesPerSecond": 1, "bytesPerSecond": "2Mi", "connections": 3, "watches": 4}}`)
 	require.NoError(t, err)
 	require.Equal(t, fleet.Limits{WritesPerSecond: 1, BytesPerSecond: 2 << 20, Connections: 3, Watches: 4}, spec.Limits)

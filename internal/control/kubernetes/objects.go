@@ -53,6 +53,7 @@ type ClusterSpec struct {
 	WatchProgress  string             `json:"watchProgress,omitempty"`
 	Retention      string             `json:"retention,omitempty"`
 	LogLevel       string             `json:"logLevel,omitempty"`
+	Gateway        string             `json:"gateway,omitempty"`
 	Limits         LimitsSpec         `json:"limits,omitzero"`
 	ClientCA       string             `json:"clientCA,omitempty"`
 	Pool           fleet.Pool         `json:"pool,omitempty"`
@@ -91,7 +92,7 @@ type ClusterStatus struct {
 
 func (c *EtcdCluster) fleetSpec(name fleet.ClusterName) (fleet.Spec, error) {
 	s := fleet.Spec{Name: name, Members: c.Spec.Members, Priority: c.Spec.Priority, Labels: c.Spec.Labels, Pool: c.Spec.Pool, Layout: c.Spec.Layout, Mirror: fleet.MirrorPolicy(c.Spec.Mirror)}
-	s.Tuning.TxnOps, s.Tuning.LogLevel = c.Spec.MaxTxnOps, c.Spec.LogLevel
+	s.Tuning.TxnOps, s.Tuning.LogLevel, s.Tuning.Retry = c.Spec.MaxTxnOps, c.Spec.LogLevel, c.Spec.Gateway == fleet.GatewayRetry
 	s.Limits = fleet.Limits{WritesPerSecond: c.Spec.Limits.WritesPerSecond, Connections: c.Spec.Limits.Connections, Watches: c.Spec.Limits.Watches}
 	err := cmp.Or(
 		readClientCA(&s.ClientCA, c.Spec.ClientCA),

@@ -37,12 +37,28 @@ type Tuning struct {
 	WatchProgress time.Duration `json:"watchProgress,omitempty"`
 	// LogLevel is one of LogLevels.
 	LogLevel string `json:"logLevel,omitempty"`
+	// Retry is `gateway: retry`. It lets gateways end the clients' TLS, and send their calls again at another member.
+	Retry bool `json:"retry,omitzero"`
 	// Outdated is set only in what an agent says of a member: it runs another program than a restart would.
 	Outdated bool `json:"outdated,omitempty"`
 }
 
 // LogLevels are those of a member's etcd.
 var LogLevels = []string{"debug", "info", "warn", "error"}
+
+// Gateways are the values of a spec's `gateway`. The first is the default.
+var Gateways = []string{"pass", GatewayRetry}
+
+// GatewayRetry is the one that sets Retry.
+const GatewayRetry = "retry"
+
+// Gateway returns the spec's `gateway`, or nothing for the default.
+func (t Tuning) Gateway() string {
+	if t.Retry {
+		return GatewayRetry
+	}
+	return ""
+}
 
 // The most that a tuning may allow a request. etcd advises against more than 10 MiB.
 const MaxRequestBytes, MaxTxnOps = 10 << 20, 100_000

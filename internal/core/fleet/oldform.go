@@ -39,6 +39,7 @@ func (c Cluster) oldForm() Cluster {
 	}
 	c.Spec.Limits, c.Spec.ClientCA = Limits{}, "" // neither is accepted until the version is raised
 	c.Spec.Pool = ""                              // nor is a pool
+	c.Spec.Tuning.Retry = false                   // nor the gateway that ends TLS
 	c.Will = nil                                  // none is made until the version is raised
 	c.Contested = nil                             // nor contested
 	c.Partial = nil                               // no such deletion is accepted until the version is raised

@@ -41,6 +41,7 @@ import (
 	"requorum/internal/node/keystore"
 	"requorum/internal/node/orphans"
 	"requorum/internal/node/sums"
+	"requorum/internal/node/tickets"
 	"requorum/internal/node/walfile"
 )
 
@@ -333,7 +334,7 @@ func (s *Settlement) changeKeys(lg *zap.Logger, be *sums.Backend) error {
 
 // applyTail runs entries through the same chain of appliers as a server, so that permissions,
 // alarms and leases decide each one as they did, or would have, on the lost leader.
-func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *membership.RaftCluster, lessor lease.Lessor, kv *keystore.Store, missing *orphans.Leases) error {
+func (s *Settlement) applyTail(lg *zap.Logger, be *sums.Backend, cluster *membership.RaftCluster, lessor lease.Lessor, kv *keystore.Store, missing *orphans.Leases) error {
 	tokens, err := auth.NewTokenProvider(lg, "", nil, 0)
 	if err != nil {
 		return err
@@ -351,6 +352,7 @@ func (s *Settlement) applyTail(lg *zap.Logger, be backend.Backend, cluster *memb
 		// A write over the quota is applied all the same. Only the alarm's own entry stops later ones.
 		QuotaBackendBytesCfg: -1,
 	})
+	applier = (&tickets.Table{Database: func() *sums.Backend { return be }, History: History}).Before(applier)
 	nobody := wait.New()
 	// The doubtful rows will get other revisions, so the saved index must end before them.
 	endIndex := sync.OnceFunc(func() { _ = kv.LastCheckpoint(context.Background()) }) // without it, the member's start reads every row

@@ -21,6 +21,7 @@ import (
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddb"
 	"requorum/internal/node/fatal"
+	"requorum/internal/node/tickets"
 	"requorum/internal/node/walfile"
 )
 
@@ -54,7 +55,8 @@ func (c *Copy) Stage(out string, t Target, guaranteed fleet.Index) error {
 	known := slices.Concat(everyMember(c.Disk), c.Disk.Removed)
 	err = from.log().Entries(walfile.After(c.Disk.Log, c.Disk.Applied), func(e walfile.Entry, _ []byte) error {
 		r := etcddb.Request(e)
-		t.settled = t.settled || fatal.Suspect(r) || namesStranger(e, known) || etcddb.IsReplacing(r) || r.GetCompaction() != nil || uncheckpoint && r.GetLeaseCheckpoint() != nil
+		_, ticketed := tickets.Of(r)
+		t.settled = t.settled || ticketed || fatal.Suspect(r) || namesStranger(e, known) || etcddb.IsReplacing(r) || r.GetCompaction() != nil || uncheckpoint && r.GetLeaseCheckpoint() != nil
 		return nil
 	})
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/etcddb"
+	"requorum/internal/node/tickets"
 	"requorum/internal/node/walfile"
 )
 
@@ -59,7 +60,8 @@ func (s *sifter) sift(e walfile.Entry, commit fleet.Index) error {
 		s.touch(op)
 	}
 	committed := e.Index <= commit
-	return s.out.Encode(Write{From: "log", Entry: e.Position, Committed: committed, MayBeKept: twice || s.unlisted(e.Position, committed), Operation: op})
+	_, ticketed := tickets.Of(r) // a gateway may have sent it more than once
+	return s.out.Encode(Write{From: "log", Entry: e.Position, Committed: committed, MayBeKept: twice || ticketed || s.unlisted(e.Position, committed), Operation: op})
 }
 
 // unlisted reports whether another proposal of an entry's request may have been kept with no fingerprint.

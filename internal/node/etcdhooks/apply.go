@@ -18,9 +18,10 @@ import (
 // VetEntries has the server ask before it applies each committed request. One that vet refuses changes
 // nothing, and fails with that error. Every member must get the same answer. Any other request is then
 // committed to the database whole, and fails for lack of space only if it changed nothing. applied follows it, before its reply.
-func VetEntries(s *etcdserver.EtcdServer, vet func(*pb.InternalRaftRequest) error, applied func(*pb.InternalRaftRequest)) {
+// inner may stand between those steps and etcd's own applier.
+func VetEntries(s *etcdserver.EtcdServer, inner func(apply.UberApplier) apply.UberApplier, vet func(*pb.InternalRaftRequest) error, applied func(*pb.InternalRaftRequest)) {
 	index := field[cindex.ConsistentIndexer](s, "consistIndex")
-	before := beforeEntry{*index, s, field[apply.UberApplier](s, "uberApply"), vet, applied}
+	before := beforeEntry{*index, s, field[apply.UberApplier](s, "uberApply"), inner, vet, applied}
 	before.wrap() // for the entries that a boot replays, and the database has already
 	*index = before
 }
@@ -30,13 +31,14 @@ type beforeEntry struct {
 	cindex.ConsistentIndexer
 	server  *etcdserver.EtcdServer
 	applier *apply.UberApplier
+	inner   func(apply.UberApplier) apply.UberApplier
 	vet     func(*pb.InternalRaftRequest) error
 	applied func(*pb.InternalRaftRequest)
 }
 
 func (b beforeEntry) wrap() {
 	if _, wrapped := (*b.applier).(vettedApplier); !wrapped {
-		*b.applier = vettedApplier{*b.applier, b.server, b.vet, b.applied}
+		*b.applier = vettedApplier{b.inner(*b.applier), b.server, b.vet, b.applied}
 	}
 }
 

@@ -22,7 +22,7 @@ import (
 func TestAVettedEntryChangesNothingEvenAfterTheApplierIsReplaced(t *testing.T) {
 	refused := errors.New("refused")
 	s := serve(t, func(s *etcdserver.EtcdServer) {
-		VetEntries(s, func(r *pb.InternalRaftRequest) error {
+		VetEntries(s, asItIs, func(r *pb.InternalRaftRequest) error {
 			if string(r.GetPut().GetKey()) != "bad" {
 				return nil
 			}
@@ -44,7 +44,7 @@ func TestNoCommitHasAPartOfACheckpoint(t *testing.T) {
 	var mu sync.Mutex
 	commits := map[int]bool{} // by how many leases had the checkpoint
 	s := serve(t, func(s *etcdserver.EtcdServer) {
-		VetEntries(s, func(*pb.InternalRaftRequest) error { return nil }, func(*pb.InternalRaftRequest) {})
+		VetEntries(s, asItIs, func(*pb.InternalRaftRequest) error { return nil }, func(*pb.InternalRaftRequest) {})
 		tx, hooks := s.Backend().BatchTx(), CommitHooks(s.Backend())
 		tx.LockOutsideApply()
 		defer tx.Unlock()
@@ -91,7 +91,7 @@ func TestAWriteThatCrossesTheQuotaIsRefusedOnlyIfItChangedNothing(t *testing.T) 
 			s := serve(t, func(s *etcdserver.EtcdServer) {
 				s.Cfg.QuotaBackendBytes = 1
 				*field[apply.UberApplier](s, "uberApply") = s.NewUberApplier()
-				VetEntries(s, func(*pb.InternalRaftRequest) error { return nil }, func(*pb.InternalRaftRequest) {})
+				VetEntries(s, asItIs, func(*pb.InternalRaftRequest) error { return nil }, func(*pb.InternalRaftRequest) {})
 			})
 			changes := func() int64 { return s.KV().Rev() - 1 + int64(len((*field[lease.Lessor](s, "lessor")).Leases())) }
 			_, err := write(s)
@@ -104,3 +104,5 @@ func TestAWriteThatCrossesTheQuotaIsRefusedOnlyIfItChangedNothing(t *testing.T) 
 		})
 	}
 }
+
+func asItIs(etcd apply.UberApplier) apply.UberApplier { return etcd }

@@ -19,11 +19,12 @@ import (
 	"requorum/internal/core/gate"
 	"requorum/internal/node/fatal"
 	"requorum/internal/wire/api"
+	"requorum/internal/wire/proxied"
 )
 
 // ErrNotSent has the only words after which etcd's Go client sends a write again. It must never be
 // the answer to a write that reached etcd.
-var ErrNotSent = status.Error(codes.Unavailable, "there is no connection available")
+var ErrNotSent = status.Error(codes.Unavailable, proxied.NotSent)
 
 var errManaged = status.Error(codes.PermissionDenied, "requorum: the operator manages this cluster's members, leader and version")
 
@@ -124,7 +125,7 @@ func (g *Gate) write(ctx context.Context, req any, handler grpc.UnaryHandler) (a
 }
 
 func UnknownOutcome(why error) error {
-	return status.Errorf(codes.Unavailable, "requorum: the write's outcome is unknown: %v", why)
+	return status.Errorf(codes.Unavailable, "%s: %v", proxied.Unknown, why)
 }
 
 // HTTP is the gate for plain HTTP requests that show no keys, such as /health and /metrics.

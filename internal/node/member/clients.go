@@ -33,6 +33,7 @@ import (
 	"requorum/internal/node/liveintake"
 	"requorum/internal/node/member/logins"
 	"requorum/internal/node/pace"
+	"requorum/internal/wire/proxied"
 )
 
 const (
@@ -62,7 +63,7 @@ type clientServers struct {
 
 // serveClients answers the cluster's tenant, and nobody else.
 func (m *member) serveClients(ctx context.Context, l net.Listener) error {
-	go m.creds.Expel(ctx, m.certified)
+	go m.creds.Expel(ctx, m.withGateways)
 	for {
 		s, failed := m.openClientPort(ctx, l)
 		m.clients.Store(s)
@@ -92,7 +93,7 @@ func (m *member) openClientPort(ctx context.Context, l net.Listener) (*clientSer
 	s.listener = &clientListener{Listener: m.intake.Listen(l, max(1, int(min(files.Cur, math.MaxInt32))-reservedFiles)), leaving: s.leaving}
 	s.closed, s.markClosed = context.WithCancel(ctx)
 	web, inside := jsonapi.NewHandoff(l.Addr()), jsonapi.NewHandoff(l.Addr())
-	s.direct = m.newGRPCServer(s.listener, clientPort{credentials.NewTLS(nil), &m.clientCA, m.clientTLS, web, &m.ending, m.intake})
+	s.direct = m.newGRPCServer(s.listener, clientPort{credentials.NewTLS(nil), m, web})
 	s.inner = m.newGRPCServer(s.listener, insidePort{insecure.NewCredentials()})
 	s.web = &http.Server{ReadHeaderTimeout: headerTimeout, ConnState: noteIdle, HTTP2: liveintake.HTTP2(int(min(m.node.Cfg.MaxConcurrentStreams, math.MaxInt32)))}
 	failed := make(chan error, 3)
@@ -154,15 +155,15 @@ func (m *member) newGRPCServer(clients *clientListener, creds credentials.Transp
 		return m.intake.Arrive(ctx, info.FullMethodName, clients.callerOf(ctx))
 	}
 	// An interceptor given this way runs before etcd's own.
-	server := v3rpc.Server(m.node.EtcdServer, nil, m.logins.PasswordCalls, grpc.Creds(creds), grpc.ConnectionTimeout(headerTimeout), grpc.InTapHandle(arrive),
+	server := v3rpc.Server(m.node.EtcdServer, nil, m.logins.PasswordCalls, append(m.gatewayOptions(), grpc.Creds(creds), grpc.ConnectionTimeout(headerTimeout), grpc.InTapHandle(arrive),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connectionWindow), grpc.NumStreamWorkers(callWorkers), grpc.ReadBufferSize(readBuffer),
 		grpc.UnaryInterceptor(m.callPath(clients)), grpc.ForceServerCodecV2(replyCodec{}), grpc.StreamInterceptor(m.node.copy.Stream(m.relayStream(clients), stream)),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))...)
 	m.serveQueues(server)
 	return server
 }
 
-var errLeaving = status.Error(codes.Unavailable, "requorum: this member or its gateway is stopping")
+var errLeaving = status.Error(codes.Unavailable, proxied.Leaving)
 
 // leavingFor ends when the stream that has a context must.
 func (l *clientListener) leavingFor(ctx context.Context) context.Context {
@@ -190,38 +191,53 @@ func (l *clientListener) intakeOf(address string) *liveintake.Conn {
 // slower than gRPC's own transport. That is needed only for a client that offers HTTP/1.1 too.
 type clientPort struct {
 	credentials.TransportCredentials
-	ca     *clientCA
-	config func() *tls.Config
-	web    *jsonapi.Handoff
-	ending *endingCertificate
-	intake *liveintake.Port
+	*member
+	web *jsonapi.Handoff
 }
 
 func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	if p.intake.Crowded() {
 		collectLess()
 	}
-	onlyGRPC := false
+	onlyGRPC, ofGateway := false, false
 	conn := tls.Server(raw, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		onlyGRPC = slices.Contains(hello.SupportedProtos, "h2") && !slices.Contains(hello.SupportedProtos, "http/1.1")
-		return p.config(), nil
+		if ofGateway = slices.Contains(hello.SupportedProtos, proxied.Protocol); ofGateway {
+			return p.gatewayTLS()
+		}
+		onlyGRPC = proxied.OnlyGRPC(hello)
+		return p.clientTLS(), nil
 	}})
-	if err := raw.(*clientConn).intake.Handshake(headerTimeout, conn.Handshake); err != nil {
-		if len(conn.ConnectionState().PeerCertificates) > 0 {
+	c, intro := raw.(*clientConn), introduction{member: p.member, conn: conn}
+	if err := c.intake.Handshake(headerTimeout, func() error {
+		if err := conn.Handshake(); err != nil || !ofGateway {
+			return err
+		}
+		return intro.hear()
+	}); err != nil {
+		if state := conn.ConnectionState(); len(state.PeerCertificates) > 0 && (!ofGateway || !state.HandshakeComplete) {
 			slog.Warn("refused a client", "address", raw.RemoteAddr(), "error", err)
 		}
 		return nil, nil, err
 	}
-	raw.(*clientConn).certify(conn.ConnectionState())
-	if err := p.ca.check(raw.(*clientConn)); err != nil { // it may have changed during the handshake
+	client := conn.ConnectionState()
+	if ofGateway {
+		c.gateway, client, onlyGRPC = client.PeerCertificates[0], intro.client, true
+	}
+	c.certify(client)
+	if err := p.clientCA.check(c); err != nil { // it may have changed during the handshake
 		return nil, nil, err
 	}
-	p.ca.sightings.note(conn.ConnectionState().PeerCertificates[0], p.ca.current.Load().fleets)
-	p.ending.watch(raw.(*clientConn))
+	p.clientCA.sightings.note(client.PeerCertificates[0], p.clientCA.current.Load().fleets)
+	p.ending.watch(c)
+	if ofGateway {
+		if err := intro.begin(); err != nil {
+			return nil, nil, err
+		}
+	}
 	if onlyGRPC {
 		frames := &framedConn{Conn: conn}
-		raw.(*clientConn).frames.Store(frames)
-		return frames, logins.OfCertificate(conn.ConnectionState()), nil
+		c.frames.Store(frames)
+		return frames, logins.OfCertificate(client), nil
 	}
 	if err := errors.Join(conn.SetDeadline(time.Time{}), p.web.Give(conn)); err != nil {
 		return nil, nil, err

@@ -66,6 +66,9 @@ func (c Config) Args() []string {
 		args = append(args, "--writes-per-second", strconv.FormatInt(l.WritesPerSecond, 10), "--bytes-per-second", strconv.FormatInt(l.BytesPerSecond, 10),
 			"--connections", strconv.FormatInt(l.Connections, 10), "--watches", strconv.FormatInt(l.Watches, 10))
 	}
+	if c.Tuning.Retry { // as above
+		args = append(args, "--retry")
+	}
 	return args
 }
 
@@ -106,6 +109,7 @@ func (c *Config) Bind(f *pflag.FlagSet) {
 	f.Int64Var(&c.Tuning.TxnOps, "txn-ops", 0, "the most operations in a transaction (default 128)")
 	f.DurationVar(&c.Tuning.WatchProgress, "watch-progress", 0, "how often an idle watch that asks is told the revision (default 10m)")
 	f.StringVar(&c.Tuning.LogLevel, "log-level", "", "etcd's: debug, info, warn or error (default error)")
+	f.BoolVar(&c.Tuning.Retry, "retry", false, "let gateways end the clients' TLS, and send their calls again")
 	f.Int64Var(&c.Limits.WritesPerSecond, "writes-per-second", 0, "the most writes that the cluster takes (default: no limit)")
 	f.Int64Var(&c.Limits.BytesPerSecond, "bytes-per-second", 0, "the most bytes of writes that the cluster takes (default: no limit)")
 	f.Int64Var(&c.Limits.Connections, "connections", 0, "the most connections of clients (default 30,000)")

@@ -24,6 +24,7 @@ import (
 	"requorum/internal/node/pace"
 	"requorum/internal/node/peerlink"
 	"requorum/internal/node/sums"
+	"requorum/internal/node/tickets"
 	"requorum/internal/wire/api"
 )
 
@@ -33,7 +34,8 @@ const snapshotGap = 4000
 // node is the etcd server, in Requorum's terms.
 type node struct {
 	*etcdserver.EtcdServer
-	raft *etcdhooks.Raft
+	tickets tickets.Table
+	raft    *etcdhooks.Raft
 	// self changes its generation when the member is carried, and its ID too when it rejoins.
 	self atomic.Pointer[fleet.Identity]
 	sums *sums.Guard

@@ -72,7 +72,8 @@ type raftPort struct {
 func (n *node) start(mirrors *mirrored.Set, creds *pki.Credentials) {
 	lessor := *etcdhooks.Lessor(n.EtcdServer)
 	n.kept.Store(n.Cfg.SnapshotCatchUpEntries)
-	etcdhooks.VetEntries(n.EtcdServer, func(r *pb.InternalRaftRequest) error {
+	n.tickets.Database, n.tickets.History = n.sums.Backend, etcddb.History
+	etcdhooks.VetEntries(n.EtcdServer, n.tickets.Before, func(r *pb.InternalRaftRequest) error {
 		n.noteAttempt(r)
 		n.port.long.begin(r, time.Now)
 		if kept := n.kept.Load(); kept > n.Cfg.SnapshotCatchUpEntries {

@@ -56,7 +56,7 @@ func (p *raftPort) Propose(ctx context.Context, data []byte) error {
 			return err
 		}
 	}
-	return p.propose(ctx, data)
+	return p.propose(ctx, withTicket(ctx, data))
 }
 
 func (p *raftPort) propose(ctx context.Context, data []byte) error {

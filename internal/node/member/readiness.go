@@ -54,7 +54,7 @@ func (m *member) news() api.News {
 		return api.News{}
 	}
 	heir, own := m.heir.Load(), m.node.identity()
-	return api.News{Leads: m.node.leads(), Heir: heir != nil && heir.Volume == own.Volume && heir.Generation() > own.Generation(), Down: m.lostAddresses()}
+	return api.News{Leads: m.node.leads(), Heir: heir != nil && heir.Volume == own.Volume && heir.Generation() > own.Generation(), Retries: m.Tuning.Retry, Down: m.lostAddresses()}
 }
 
 func (m *member) noteHeir(_ context.Context, heir fleet.Identity) (none rpc.None, _ error) {

@@ -95,7 +95,9 @@ type clientConn struct {
 	leave       context.CancelFunc
 	certificate atomic.Pointer[x509.Certificate]
 	// chains are set before that, if it is one of the tenant's own.
-	chains    [][]*x509.Certificate
+	chains [][]*x509.Certificate
+	// gateway is set before it too, if a gateway has introduced the client.
+	gateway   *x509.Certificate
 	frames    atomic.Pointer[framedConn]
 	idleSince atomic.Pointer[time.Time]
 	accepted  time.Time

@@ -15,6 +15,7 @@ import (
 // This file has the path of a client's call, and above all of a write. The functions below put its first steps together.
 //
 // A call first waits for its turn, with its request unread, and may be refused there (package liveintake).
+// If a gateway has given it a ticket, heedTickets notes that, step 7 logs it, and step 9 applies only its first copy (ticketed.go).
 // On the way in, a write then passes these steps in order:
 //
 //  1. relay.Copy.Unary sends it to the old cluster instead, while this one is the copy of an adoption.
@@ -38,7 +39,7 @@ import (
 
 // callPath is all that stands between a client's single call and etcd.
 func (m *member) callPath(clients *clientListener) grpc.UnaryServerInterceptor {
-	return m.node.copy.Unary(m.node.limiter.Unary(m.boundReplies(clients, m.unary)))
+	return m.heedTickets(clients, m.node.copy.Unary(m.node.limiter.Unary(m.boundReplies(clients, m.unary))))
 }
 
 // unary takes a call through the gate, with the steps that its kind needs.
@@ -62,7 +63,8 @@ func (m *member) unary(ctx context.Context, req any, info *grpc.UnaryServerInfo,
 	case *pb.LeaseTimeToLiveRequest:
 		handler = m.withLogin(m.leases.TimeLeft(ctx, r, handler))
 	case *pb.LeaseGrantRequest:
-		return m.leases.GrantInTime(ctx, func() (any, error) { return m.gate.Unary(ctx, req, info, m.node.sureOfOutcome(m.withLogin(handler))) })
+		sent, _ := ticketedIn(ctx)
+		return m.leases.GrantInTime(ctx, sent.age, func() (any, error) { return m.gate.Unary(ctx, req, info, m.node.sureOfOutcome(m.withLogin(handler))) })
 	case *pb.DefragmentRequest:
 		handler = m.withLogin(m.defragmentAll(m.defragmentFor(info.Server, handler)))
 	default:

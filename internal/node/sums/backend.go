@@ -156,13 +156,13 @@ func (b *Backend) ConcurrentReadTx() backend.ReadTx {
 	return &concurrentTx{checked{b, tx, r}, tx}
 }
 
-// Hash is etcd's hash of every bucket. The digest is left out, since each member's differs.
+// Hash is etcd's hash of every bucket. The digest and the tickets are left out, since each member's may differ.
 func (b *Backend) Hash(ignores func(bucket, key []byte) bool) (uint32, error) {
 	if err := b.Scrub(context.Background()); err != nil {
 		return 0, err
 	}
 	return b.Backend.Hash(func(bucket, key []byte) bool {
-		return string(bucket) == ownName || ignores != nil && ignores(bucket, key)
+		return bytes.HasPrefix(bucket, []byte("requorum.")) || ignores != nil && ignores(bucket, key)
 	})
 }
 

@@ -49,10 +49,13 @@ type Config struct {
 type gateway struct {
 	Config
 	// life outlasts the ports, so that clients can be seen off.
-	life   context.Context
-	ports  *ports
-	shares *shares
-	doubts *rate.Limiter
+	life  context.Context
+	ports *ports
+	// leaving ends when its clients are to dial the next gateway.
+	leaving context.Context
+	leave   context.CancelFunc
+	shares  *shares
+	doubts  *rate.Limiter
 
 	mu sync.Mutex
 	// holders are by the address that is listened on, which can pass to another cluster.
@@ -63,8 +66,9 @@ type gateway struct {
 }
 
 func newGateway(life context.Context, cfg Config) *gateway {
+	leaving, leave := context.WithCancel(life)
 	return &gateway{
-		Config: cfg, life: life, ports: newPorts(life), shares: newShares(processLimits()), doubts: newDoubtBudget(),
+		Config: cfg, life: life, leaving: leaving, leave: leave, ports: newPorts(life), shares: newShares(processLimits()), doubts: newDoubtBudget(),
 		holders: map[string]fleet.ClusterName{}, routes: map[fleet.ClusterName]orchestrator.Route{}, pools: map[fleet.ClusterName]*pool{},
 	}
 }
@@ -107,6 +111,7 @@ func (g *gateway) run(ctx context.Context) {
 	if orphan.next != nil {
 		g.warmNext()
 	}
+	g.leave()
 	g.seeClientsOff(g.life)
 }
 
@@ -187,6 +192,7 @@ func (g *gateway) enter(cluster fleet.ClusterName) *pool {
 	p := g.pools[cluster]
 	if p == nil {
 		p = newPool(g.life, cluster, membersClient(g.Credentials), g.Passive)
+		g.offerRetries(p)
 		p.place(g.ranked(route))
 		g.pools[cluster] = p
 	}

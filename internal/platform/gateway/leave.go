@@ -27,6 +27,7 @@ func (g *gateway) seeClientsOff(ctx context.Context) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, p := range g.pools {
+		members.Go(func() { p.retrying.awaitSessions(ctx) })
 		p.mu.Lock()
 		for address, b := range p.backends {
 			members.Go(func() { p.seeClientsOff(ctx, address, b) })

@@ -52,17 +52,26 @@ func (l *link) Write(p []byte) (int, error) {
 
 func (l *link) quiet() time.Duration { return time.Since(l.opened) - time.Duration(l.answered.Load()) }
 
-// carry passes bytes both ways until life ends. A client that was asked to leave stays while its answers are still coming.
+// carry passes bytes both ways for as long as the link lasts.
 func (l *link) carry(life context.Context, client net.Conn) {
-	ctx, end := context.WithCancel(context.Background())
+	ctx, end := l.lasting(life)
 	defer end()
-	defer context.AfterFunc(life, func() {
+	tcp.Join(ctx, client, l)
+}
+
+// lasting returns a context that ends with life. But a client that was asked to leave stays while its answers are still coming.
+func (l *link) lasting(life context.Context) (_ context.Context, done func()) {
+	ctx, end := context.WithCancel(context.Background())
+	stop := context.AfterFunc(life, func() {
 		defer end()
 		last, cancel := context.WithTimeout(ctx, answerWait)
 		defer cancel()
 		for errors.Is(context.Cause(life), errAskedToLeave) && l.quiet() < finishWait && last.Err() == nil {
 			sleep(last, finishWait-l.quiet())
 		}
-	})()
-	tcp.Join(ctx, client, l)
+	})
+	return ctx, func() {
+		stop()
+		end()
+	}
 }

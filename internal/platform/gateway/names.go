@@ -42,16 +42,22 @@ func (g *gateway) clusterAt(host string) fleet.ClusterName {
 
 // serverName returns the name in a connection's TLS hello, or none, and all that it has read.
 func serverName(conn net.Conn) (name string, _ []byte) {
+	read := overhear(conn, nil, func(hello *tls.ClientHelloInfo) { name = hello.ServerName })
+	return name, read
+}
+
+// overhear gives hear a connection's TLS hello, if it has one. It takes what has been read so far, and returns that with the rest.
+func overhear(conn net.Conn, before []byte, hear func(*tls.ClientHelloInfo)) []byte {
 	_ = conn.SetReadDeadline(time.Now().Add(helloWait)) // if it is closed, the read fails too
 	defer func() { _ = conn.SetReadDeadline(time.Time{}) }()
 	var read bytes.Buffer
-	_ = tls.Server(overheard{conn, io.TeeReader(conn, &read)}, &tls.Config{
+	_ = tls.Server(overheard{conn, io.MultiReader(bytes.NewReader(before), io.TeeReader(conn, &read))}, &tls.Config{
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			name = hello.ServerName
+			hear(hello)
 			return nil, io.EOF
 		},
 	}).Handshake() // it always fails
-	return name, read.Bytes()
+	return append(before, read.Bytes()...)
 }
 
 // overheard keeps TLS's alert from the client, whose handshake is with a member.

@@ -34,10 +34,11 @@ const (
 
 // A pool is the members of one cluster that is in use.
 type pool struct {
-	life    context.Context
-	cluster fleet.ClusterName
-	client  *http.Client
-	passive bool
+	life     context.Context
+	cluster  fleet.ClusterName
+	client   *http.Client
+	passive  bool
+	retrying retrying
 
 	mu       sync.Mutex
 	now      time.Duration
@@ -66,6 +67,8 @@ type backend struct {
 	// down has the peers that it takes for dead, by their peer addresses. condemned is set while another says that of it.
 	down      []string
 	condemned bool
+	// retries is as in api.News.
+	retries bool
 	// missed is set if it could not be reached since its last word.
 	missed   bool
 	unfollow context.CancelFunc
@@ -268,11 +271,15 @@ func (p *pool) note(b *backend, from string) (forget func()) {
 func (p *pool) serve(c client) {
 	held, cancel := context.WithTimeout(p.life, holdFor)
 	defer cancel()
-	for arrived := sync.OnceFunc(c.arrived); held.Err() == nil; {
+	for arrived, heard := sync.OnceFunc(c.arrived), false; held.Err() == nil; {
 		if address, b, life, woken := p.pick(); woken != nil {
 			select {
 			case <-woken:
 			case <-held.Done():
+			}
+		} else if !heard && p.retries(b) {
+			if heard = true; p.serveRetrying(&c) {
+				return
 			}
 		} else if member, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(life, "tcp", address); err == nil {
 			forget, greeting := p.note(b, member.LocalAddr().String()), &greeting{Conn: c.Conn, said: c.read}

@@ -39,6 +39,9 @@ type shares struct {
 	mu    sync.Mutex
 	held  map[string]int
 	total int
+	// extra is the memory that each holder takes beyond that of its connections, and allExtra the sum.
+	extra    map[string]int
+	allExtra int
 	// aside is how many descriptors the ports and the members' streams take.
 	aside int
 	// admitted and turnedAway count the connections since the start.
@@ -46,7 +49,7 @@ type shares struct {
 }
 
 func newShares(l limits) *shares {
-	return &shares{limits: l, held: map[string]int{}, complaints: rate.Sometimes{Interval: complainEvery}}
+	return &shares{limits: l, held: map[string]int{}, extra: map[string]int{}, complaints: rate.Sometimes{Interval: complainEvery}}
 }
 
 func (s *shares) setAside(files int) {
@@ -55,11 +58,29 @@ func (s *shares) setAside(files int) {
 	s.aside = files
 }
 
+// bytesForConnections needs mu.
+func (s *shares) bytesForConnections() int { return max(s.bytes-ownBytes, s.bytes/4) - s.allExtra }
+
+// charge counts memory toward a holder's share, unless that would use it up. A negative charge gives it back.
+func (s *shares) charge(holder string, bytes int) (admitted bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own, left := s.extra[holder]+s.held[holder]*connectionBytes, s.bytesForConnections()-s.total*connectionBytes
+	if bytes > 0 && own+bytes > greed*(left-bytes) {
+		return false
+	}
+	s.allExtra += bytes
+	if s.extra[holder] += bytes; s.extra[holder] == 0 {
+		delete(s.extra, holder)
+	}
+	return true
+}
+
 // take counts a connection toward its holder's share, unless that is used up.
 func (s *shares) take(holder string) (release func(), admitted bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	room := min((s.files-ownFiles-s.aside)/connectionFiles, max(s.bytes-ownBytes, s.bytes/4)/connectionBytes)
+	room := min((s.files-ownFiles-s.aside)/connectionFiles, s.bytesForConnections()/connectionBytes)
 	if s.held[holder] >= greed*(room-s.total) {
 		s.complaints.Do(func() {
 			slog.Warn("turning away clients that have used up their share of the connections", "clients", holder, "have", s.held[holder], "all", s.total, "room", room)

@@ -19,6 +19,7 @@ func (p *pool) hearNews(b *backend, news api.News) {
 	b.leads, b.heir = news.Leads, news.Heir
 	b.unanswered.heard()
 	p.noteLateWord(b)
+	b.retries = news.Retries
 	p.hear(b, news.Readiness)
 	changed := !slices.Equal(b.down, news.Down)
 	b.down = news.Down

@@ -76,6 +76,7 @@ func whole(f *fields, h *VolumeHint) {
 	textField(f, 160, &h.ClientCA)
 	flagField(f, 170, &h.Overdue)
 	flagField(f, 190, &h.LongBoot)
+	flagField(f, 211, &h.Tuning.Retry)
 	textField(f, 240, &h.Program)
 	textField(f, 241, &h.Installed)
 	flagField(f, 242, &h.KeepsLast)

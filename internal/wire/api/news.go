@@ -13,11 +13,11 @@ import (
 	"requorum/internal/wire/rpc"
 )
 
-// followNews streams a line for each News: its readiness, and then leadsWord, heirWord and the addresses, with spaces between them.
+// followNews streams a line for each News: its readiness, and then leadsWord, heirWord, retriesWord and the addresses, with spaces between them.
 // A gateway takes a word that it does not know for an address, which no member has.
 var followNews = rpc.New[ReadyRequest, rpc.None]("member/readiness", pki.Platform).Version(2)
 
-const leadsWord, heirWord = "leads ", "heir "
+const leadsWord, heirWord, retriesWord = "leads ", "heir ", "retries "
 
 // News is what a member tells a gateway: at once when it changes, and otherwise every ReadinessEvery.
 type News struct {
@@ -25,6 +25,8 @@ type News struct {
 	Leads     bool
 	// Heir is set if its cluster's will prefers it to another survivor.
 	Heir bool
+	// Retries is set if it lets a gateway end its clients' TLS.
+	Retries bool
 	// Down has the peer addresses of the members that it takes for dead now. Most operators have stopped
 	// hearing their rack or zone, and it has missed them too.
 	Down []string
@@ -37,6 +39,9 @@ func (n News) line() string {
 	}
 	if n.Heir {
 		line += heirWord
+	}
+	if n.Retries {
+		line += retriesWord
 	}
 	return line + strings.Join(n.Down, " ") + "\n"
 }
@@ -94,7 +99,8 @@ func FollowNews(ctx context.Context, c *http.Client, addr string, req ReadyReque
 		if line := lines.Text(); line != "" {
 			down, leads := strings.CutPrefix(line[1:], leadsWord)
 			down, heir := strings.CutPrefix(down, heirWord)
-			hear(News{Readiness: Readiness(line[0]), Leads: leads, Heir: heir, Down: strings.Fields(down)})
+			down, retries := strings.CutPrefix(down, retriesWord)
+			hear(News{Readiness: Readiness(line[0]), Leads: leads, Heir: heir, Retries: retries, Down: strings.Fields(down)})
 		}
 	}
 	return lines.Err()

@@ -246,6 +246,7 @@ func readEntryWith(v Value, name fleet.ClusterName, fields Fields) entry {
 		"watchProgress": func(v Value) { e.spec.Tuning.WatchProgress = v.Duration(leastProgress, mostProgress) },
 		"logLevel":      func(v Value) { e.spec.Tuning.LogLevel = v.OneOf(fleet.LogLevels...) },
 		"limits":        func(v Value) { e.spec.Limits = v.limits() },
+		"gateway":       func(v Value) { e.spec.Tuning.Retry = v.OneOf(fleet.Gateways...) == fleet.GatewayRetry },
 		"clientCA":      func(v Value) { e.spec.ClientCA = v.clientCA() },
 		"retention":     func(v Value) { e.spec.Retention = v.Duration(leastKept, mostKept) },
 		"compaction":    func(v Value) { e.spec.Tuning.Compaction = v.AnyCaseDuration(leastKept, mostKept) },

@@ -20,8 +20,8 @@ func Written(s fleet.Spec) client.Spec {
 		Members: s.Members, Priority: s.Priority, Labels: s.Labels, Pool: string(s.Pool), Layout: s.Layout, Mirror: string(s.Mirror),
 		Quota: writtenSize(t.QuotaBytes), MaxRequest: writtenSize(t.RequestBytes), MaxTxnOps: t.TxnOps, LogLevel: t.LogLevel,
 		Compaction: WrittenTime(t.Compaction), Retention: WrittenTime(s.Retention), WatchProgress: WrittenTime(t.WatchProgress),
-		ClientCA: string(s.ClientCA),
-		Limits:   client.Limits{WritesPerSecond: l.WritesPerSecond, BytesPerSecond: writtenSize(l.BytesPerSecond), Connections: l.Connections, Watches: l.Watches},
+		ClientCA: string(s.ClientCA), Gateway: t.Gateway(),
+		Limits: client.Limits{WritesPerSecond: l.WritesPerSecond, BytesPerSecond: writtenSize(l.BytesPerSecond), Connections: l.Connections, Watches: l.Watches},
 	}
 }
 

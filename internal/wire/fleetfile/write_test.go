@@ -13,7 +13,7 @@ import (
 func TestAWrittenClusterIsReadBackTheSame(t *testing.T) {
 	spec := fleet.Spec{
 		Name: "a", Members: 3, Priority: -4, Labels: fleet.Labels{"Team": "007", "team": "null"}, Layout: []string{"a", "b", "c"}, Mirror: fleet.MirrorAll, Retention: 90 * time.Minute,
-		Tuning: fleet.Tuning{QuotaBytes: 1_500_000_001, RequestBytes: 1536 << 10, TxnOps: 7, Compaction: 10*time.Hour + 10*time.Second, WatchProgress: 100 * time.Millisecond, LogLevel: "warn"},
+		Tuning: fleet.Tuning{QuotaBytes: 1_500_000_001, RequestBytes: 1536 << 10, TxnOps: 7, Compaction: 10*time.Hour + 10*time.Second, WatchProgress: 100 * time.Millisecond, LogLevel: "warn", Retry: true},
 	}
 	text, err := json.MarshalIndent(Written(spec), "", "\t")
 	require.NoError(t, err)

@@ -72,9 +72,9 @@ func (ls *Leases) restartIfLate(user context.Context, id lease.LeaseID, asked ap
 	return since
 }
 
-// GrantInTime stands before the gate, which may hold a reply back too.
-func (ls *Leases) GrantInTime(ctx context.Context, grant func() (any, error)) (any, error) {
-	began := api.Now()
+// GrantInTime stands before the gate, which may hold a reply back too. An earlier copy of the call may have made the grant, up to age ago.
+func (ls *Leases) GrantInTime(ctx context.Context, age time.Duration, grant func() (any, error)) (any, error) {
+	began := api.Now().Add(-age)
 	reply, err := grant()
 	if err != nil {
 		return nil, err

@@ -139,6 +139,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [What a fleet costs before the fault](decisions/cost-under-load.md). What a fleet costs before the fault.
 - [Only a request or trouble gives a member work](decisions/density.md). Each change to a member's CPU and memory.
 - [When to cut a client off](decisions/the-gateway.md). When a client is moved.
+- [A gateway that ends TLS](decisions/a-gateway-that-ends-tls.md). Tickets, a gateway with no keys, and which gateway is better for whom.
 - [A gateway of two processes](decisions/a-gateway-of-two-processes.md). Keeping the ports open through a crash or a hang.
 - [Which member a client gets](decisions/which-member-a-client-gets.md). The leader, against the nearest member.
 - [What the gateway costs](decisions/what-the-gateway-costs.md). Its share of a call.

@@ -70,8 +70,8 @@ is known before its body, and one that does not fit is passed on as it comes.
 
 The aim was no failed request. The two that failed above, and all five in the first run of the fleet test, were compare-and-swaps whose comparison failed at the next member.
 The dead leader may have logged the first copy where the comparison held, and an override from its disk would keep that. [The same reasoning](../bugs/a-second-proposal-said-too-much.md)
-already withholds such a result from a member's own second proposal. To answer would reach zero, and break promise 1. If the gateway knew each member's term, it could answer when no election
-had come between the copies. That helps only when a follower dies, and was not built.
+already withholds such a result from a member's own second proposal. To answer would reach zero, and break promise 1. The first version withheld it after any loss. Now the gateway knows each member's term,
+and the result is given if no election has come between the copies. That covers a follower's death, which is the common one for a gateway that prefers its own zone. The runs above killed leaders.
 
 - **`Lock` and `Campaign` are not sent again.** With a ticket, both copies would believe that the same put was theirs. The old member deletes that key when its call ends, perhaps after the new one has granted the lock.
 - **JSON is passed on as bytes.** To retry it would take a second copy of the rules for calls and for watches, and WebSockets besides.

@@ -230,7 +230,7 @@ func (p clientPort) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInf
 	p.clientCA.sightings.note(client.PeerCertificates[0], p.clientCA.current.Load().fleets)
 	p.ending.watch(c)
 	if ofGateway {
-		if err := intro.begin(); err != nil {
+		if err := intro.begin(c); err != nil {
 			return nil, nil, err
 		}
 	}

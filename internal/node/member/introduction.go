@@ -129,10 +129,12 @@ func (in *introduction) refuse(why error) error {
 }
 
 // begin is called once the connection counts as the client's.
-func (in *introduction) begin() error {
+func (in *introduction) begin(c *clientConn) error {
 	m, cert := in.member, in.client.PeerCertificates[0]
 	trust := m.creds.Trust()
 	answer := proxied.Answer{Outdated: time.Until(cert.NotAfter) < endsSoon || trust.UnderWay() && trust.Concerns(cert) && trust.IsOld(cert)}
+	answer.Term = m.node.Terms().Applied
+	c.toldTerm.Store(uint64(answer.Term))
 	if m.takesTickets() {
 		answer.Stamp = new(m.node.tickets.Stamp())
 	}

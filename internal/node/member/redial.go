@@ -102,6 +102,8 @@ type clientConn struct {
 	idleSince atomic.Pointer[time.Time]
 	accepted  time.Time
 	written   atomic.Int64
+	// toldTerm is the last that its gateway has been told of.
+	toldTerm atomic.Uint64
 	// proxy is set once it is known to be `etcd grpc-proxy`'s.
 	proxy atomic.Bool
 	// invited is set once its client is wanted at another member.

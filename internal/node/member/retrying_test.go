@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -105,10 +106,15 @@ func (c *cluster) watchOn(ctx context.Context, conn *grpc.ClientConn, key string
 func TestAClientOfTheRetryingGatewayNoticesNoMembersEnd(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	for name, signal := range map[string]syscall.Signal{"it dies": syscall.SIGKILL, "it hangs": syscall.SIGSTOP, "it is stopped": syscall.SIGTERM} {
+	for name, signal := range map[string]syscall.Signal{
+		"the leader dies": syscall.SIGKILL, "the leader hangs": syscall.SIGSTOP, "the leader is stopped": syscall.SIGTERM, "a follower dies": syscall.SIGKILL,
+	} {
 		t.Run(name, func(t *testing.T) {
 			c, members := retrying(t, 3)
-			f := c.front(members...)
+			if strings.Contains(name, "follower") {
+				slices.Reverse(members)
+			}
+			term, f := members[0].state().Term, c.front(members...)
 			conn := f.dial(c.tenant.Client(pki.Member))
 			watch := c.watchOn(c.context(), conn, "count")
 			lease, err := pb.NewLeaseClient(conn).LeaseGrant(c.context(), &pb.LeaseGrantRequest{TTL: 600})
@@ -146,6 +152,18 @@ func TestAClientOfTheRetryingGatewayNoticesNoMembersEnd(t *testing.T) {
 				_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: lease.ID}) // Recv has its error
 				return errOf(renewals.Recv())
 			})
+			// A comparison that fails is withheld only if a leader has been deposed (rule 20).
+			var withheld atomic.Bool
+			for range 4 {
+				repeat(func() error {
+					_, err := pb.NewKVClient(conn).Txn(c.context(), never)
+					if isWithheld(err) {
+						withheld.Store(true)
+						return nil
+					}
+					return err
+				})
+			}
 			goesOn := func() {
 				from := answered.Load()
 				require.Eventually(t, func() bool { return answered.Load() >= from+50 || t.Failed() }, soon, time.Millisecond)
@@ -168,6 +186,7 @@ func TestAClientOfTheRetryingGatewayNoticesNoMembersEnd(t *testing.T) {
 			last, err := pb.NewKVClient(conn).Txn(c.context(), count)
 			require.NoError(t, err)
 			require.Equal(t, answered.Load()+1, last.Responses[1].GetResponseRange().Kvs[0].Version, "each write was applied once")
+			require.False(t, withheld.Load() && fleet.Term(last.Header.RaftTerm) == term)
 			for version := int64(1); version <= answered.Load()+1; {
 				news, err := watch.Recv()
 				require.NoError(t, err)

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/ticket"
 	"requorum/internal/node/livegate"
 	"requorum/internal/node/member/proposing"
@@ -26,9 +27,10 @@ import (
 // ticketed is a write that a gateway may send more than once.
 type ticketed struct {
 	ticket.Ticket
-	// doubted is set if an earlier copy may have been proposed, and age is then the time since the first was sent.
+	// doubted is set if an earlier copy may have been proposed. The first was then sent age ago, and none in a term before since.
 	doubted bool
 	age     time.Duration
+	since   fleet.Term
 }
 
 type ticketedKey struct{}
@@ -69,13 +71,18 @@ func (m *member) heedTickets(clients *clientListener, next grpc.UnaryServerInter
 		if now := m.node.tickets.Stamp(); !found || t.Stamp.Ageing(now) {
 			_ = grpc.SetTrailer(ctx, metadata.Pairs(proxied.StampField, proxied.FormatTicket(ticket.Ticket{Stamp: now}))) // the call may have ended
 		}
+		terms := m.node.Terms()
+		if applied := uint64(terms.Applied); conn.toldTerm.Swap(applied) != applied {
+			_ = grpc.SetTrailer(ctx, metadata.Pairs(proxied.TermField, strconv.FormatUint(applied, 10))) // as above
+		}
 		switch txn, isTxn := req.(*pb.TxnRequest); {
 		case saysOnly(err, tickets.ErrExpired):
 			return nil, errExpired
 		case saysOnly(err, tickets.ErrNoReply):
 			return nil, livegate.UnknownOutcome(tickets.ErrNoReply)
-		case err == nil && t.doubted && isTxn && passedOverAWrite(txn, reply.(*pb.TxnResponse)):
-			return nil, livegate.UnknownOutcome(errFirstProposal) // as in sureOfOutcome, but this member does not know which leader
+		case err == nil && t.doubted && t.since < terms.Current && isTxn && passedOverAWrite(txn, reply.(*pb.TxnResponse)):
+			// As in sureOfOutcome, a deposed leader may have a copy. With no election since, any log that has one has this result before it.
+			return nil, livegate.UnknownOutcome(errFirstProposal)
 		}
 		return reply, err
 	}
@@ -93,6 +100,10 @@ func readTicket(ctx context.Context) (t ticketed, found bool) {
 	if values := metadata.ValueFromIncomingContext(ctx, proxied.DoubtField); len(values) > 0 {
 		milliseconds, _ := strconv.ParseInt(values[0], 10, 64) // the gateway wrote it
 		t.doubted, t.age = true, time.Duration(milliseconds)*time.Millisecond
+	}
+	if values := metadata.ValueFromIncomingContext(ctx, proxied.TermField); len(values) > 0 {
+		term, _ := strconv.ParseUint(values[0], 10, 64) // as above
+		t.since = fleet.Term(term)
 	}
 	return t, found
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"strings"
 	"sync"
@@ -87,6 +88,9 @@ var count = &pb.TxnRequest{Success: []*pb.RequestOp{
 	{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("count")}}},
 	{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("count")}}},
 }}
+
+// never would do the same, but its comparison always fails.
+var never = &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("k"), Result: pb.Compare_LESS}}, Success: count.Success}
 
 // countUnder sends that until it is answered, as a gateway would.
 func (p *process) countUnder(t ticket.Ticket) (version, revision int64) {
@@ -212,9 +216,10 @@ func TestALaterCopySaysOnlyWhatIsKnown(t *testing.T) {
 	require.ErrorContains(t, errOf(kv.Put(c.under(long), put)), proxied.Unknown, "its reply is too long to keep")
 
 	// A deposed leader may have the first copy, and an override from that one would apply it (rule 20).
-	never := &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("k"), Result: pb.Compare_LESS}}, Success: count.Success}
 	require.NoError(t, errOf(kv.Txn(c.under(newTicket(stamp)), never)))
-	require.ErrorContains(t, errOf(kv.Txn(c.under(newTicket(stamp), proxied.DoubtField, "1"), never)), proxied.Unknown)
+	term := members[0].state().Term // a lone voter has no election
+	require.ErrorContains(t, errOf(kv.Txn(c.under(newTicket(stamp), proxied.DoubtField, "1", proxied.TermField, fmt.Sprint(uint64(term-1))), never)), proxied.Unknown)
+	require.NoError(t, errOf(kv.Txn(c.under(newTicket(stamp), proxied.DoubtField, "1", proxied.TermField, fmt.Sprint(uint64(term))), never)), "no leader has been deposed since")
 
 	// A lease that was granted long ago has its count started again, or else the client would hold it for too long.
 	leases, grant := pb.NewLeaseClient(conn), newTicket(stamp)

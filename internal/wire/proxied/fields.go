@@ -12,6 +12,9 @@ const (
 	TicketField = "requorum-ticket"
 	// DoubtField is set if an earlier copy of the write may have been proposed. It has the milliseconds since the first was sent.
 	DoubtField = "requorum-doubt"
+	// TermField is in the trailer of a reply if the member has applied a later term than it has told the gateway of. With
+	// DoubtField, it is the lowest that was known of the members that had the earlier copies, and so the first that can have logged one.
+	TermField = "requorum-term"
 	// StampField is in the trailer of a reply if the gateway should use another stamp from now on. It is a ticket with no ID.
 	StampField = "requorum-stamp"
 )

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 
+	"requorum/internal/core/fleet"
 	"requorum/internal/core/ticket"
 )
 
@@ -50,6 +51,8 @@ type Answer struct {
 	Signature   []byte   `json:"signature,omitzero"`
 	// Stamp follows Begin. There is none if the member's cluster takes no tickets for now.
 	Stamp *ticket.Stamp `json:"stamp,omitzero"`
+	// Term follows Begin. The member has applied an entry of it, and proposes in no earlier one.
+	Term fleet.Term `json:"term,omitzero"`
 	// Outdated follows Begin if the client should by now have another certificate, which only a new handshake would show.
 	Outdated bool `json:"outdated,omitzero"`
 }

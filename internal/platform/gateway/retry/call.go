@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -66,6 +67,8 @@ type call struct {
 	ticket *ticket.Ticket
 	// doubted is set once a copy of a write may have been proposed. Only a success says what became of it then.
 	doubted bool
+	// since is the first term in which one can have been.
+	since uint64
 }
 
 func (x *exchange) call() {
@@ -74,7 +77,7 @@ func (x *exchange) call() {
 		panic(http.ErrAbortHandler)
 	}
 	defer asked.release()
-	c := &call{exchange: x, kind: kinds[x.r.URL.Path], asked: asked}
+	c := &call{exchange: x, kind: kinds[x.r.URL.Path], asked: asked, since: math.MaxUint64}
 	c.finish(c.outcome())
 }
 
@@ -92,7 +95,9 @@ func (c *call) outcome() ending {
 		if c.ticket == nil && c.kind == ticketed && c.asked.whole() && expired < 2 {
 			c.ticket = c.newTicket()
 		}
+		reached := u.term.Load() // first, since the member may propose at once
 		end := c.send(u)
+		c.learn(u, end)
 		deserted := u.deserted(end)
 		u.calls.Done()
 		if end == nil {
@@ -107,7 +112,9 @@ func (c *call) outcome() ending {
 		case !deserted:
 			return c.inDoubt(end)
 		}
-		c.doubted = c.doubted || !end.says(proxied.NotSent) && c.changes()
+		if !end.says(proxied.NotSent) && c.changes() {
+			c.doubted, c.since = true, min(c.since, reached)
+		}
 		if c.doubted && c.ticket == nil || !c.asked.whole() || sends >= maxSends || c.r.Context().Err() != nil {
 			return c.inDoubt(end)
 		}
@@ -133,6 +140,16 @@ func (c *call) changes() bool {
 		return proto.Unmarshal(data, &r) != nil || !txn.IsTxnReadonly(&r)
 	}
 	return c.kind == once || c.kind == ticketed
+}
+
+// learn takes what a member says for the sake of later writes.
+func (c *Cluster) learn(from *upstream, end ending) {
+	if newer, given := proxied.ParseTicket(http.Header(end).Get(proxied.StampField)); given {
+		c.stamp.Store(&newer.Stamp)
+	}
+	if term, _ := strconv.ParseUint(http.Header(end).Get(proxied.TermField), 10, 64); term != 0 { // most replies have none
+		from.term.Store(term)
+	}
 }
 
 // newTicket returns nil while the cluster takes none.
@@ -161,6 +178,7 @@ func (c *call) send(u *upstream) ending {
 	}
 	if c.doubted {
 		request.Header.Set(proxied.DoubtField, strconv.FormatInt(time.Since(c.began).Milliseconds(), 10))
+		request.Header.Set(proxied.TermField, strconv.FormatUint(c.since, 10))
 	}
 	reply, err := u.RoundTrip(request)
 	if err != nil {
@@ -189,9 +207,6 @@ func (c *call) send(u *upstream) ending {
 func (c *call) ended(reply *http.Response, held *message, why error) (end ending) {
 	if errors.Is(why, io.EOF) {
 		end = endingOf(reply)
-	}
-	if newer, given := proxied.ParseTicket(http.Header(end).Get(proxied.StampField)); given {
-		c.stamp.Store(&newer.Stamp)
 	}
 	if held != nil && end.is(codes.OK) {
 		_ = c.pass(reply, *held, false) // the client may have left

@@ -33,8 +33,9 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "requorum: a connection that offers only HTTP/2 is for gRPC", http.StatusUnsupportedMediaType)
 		return
 	}
-	r.Header.Del(proxied.TicketField)
-	r.Header.Del(proxied.DoubtField)
+	for _, own := range []string{proxied.TicketField, proxied.DoubtField, proxied.TermField} {
+		r.Header.Del(own)
+	}
 	w.Header()["Date"], w.Header()["Content-Length"] = nil, nil // or else net/http adds them
 	x := &exchange{session: s, w: w, r: r, began: time.Now()}
 	if !s.Charge(callBytes) {
@@ -105,7 +106,7 @@ func (x *exchange) finish(e ending) {
 		x.w.Header().Set("Content-Type", "application/grpc")
 	}
 	for name, values := range e {
-		if !strings.EqualFold(name, proxied.StampField) {
+		if !strings.EqualFold(name, proxied.StampField) && !strings.EqualFold(name, proxied.TermField) {
 			x.w.Header()[prefix+name] = values
 		}
 	}

@@ -126,7 +126,7 @@ func (s *session) begin(in introduction, q proxied.Question) (u *upstream, outda
 	a, err := in.ask(q)
 	if err == nil {
 		s.stamp.Store(a.Stamp)
-		u, err = newUpstream(in)
+		u, err = newUpstream(in, a.Term)
 	}
 	if err != nil {
 		in.abandon()

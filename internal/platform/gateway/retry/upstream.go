@@ -5,8 +5,11 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/net/http2"
+
+	"requorum/internal/core/fleet"
 )
 
 // Each stream may have streamWindow of unread bytes, in either direction. A connection has far more, so that
@@ -20,12 +23,15 @@ type upstream struct {
 	// retired ends when it is to get no new call, because it has failed or its member wants no more.
 	retired context.Context
 	retire  context.CancelFunc
+	// term is one that its member has reached.
+	term atomic.Uint64
 	// calls counts those that it has been given. The session's lock orders the last of them before the wait for all.
 	calls sync.WaitGroup
 }
 
-func newUpstream(in introduction) (*upstream, error) {
+func newUpstream(in introduction, term fleet.Term) (*upstream, error) {
 	u := &upstream{raw: in.NetConn()}
+	u.term.Store(uint64(term))
 	u.retired, u.retire = context.WithCancel(context.Background())
 	transport := &http.Transport{
 		DialContext: func(context.Context, string, string) (net.Conn, error) {

@@ -77,6 +77,12 @@ and the result is given if no election has come between the copies. That covers 
 - **JSON is passed on as bytes.** To retry it would take a second copy of the rules for calls and for watches, and WebSockets besides.
 - **Nothing is hedged.** A second copy of a transaction turns a failed comparison into an unknown outcome, so a needless move is not free even here. The gateway moves a client at the same verdicts as with `pass`.
 
+## What a separate check found
+
+It recorded clients through 40 faults and 5 overrides on real hosts, with 29,000 writes. None was applied twice, no watch had a gap, and no call had the wrong rights.
+But unanswered renewals were kept in a map, on the guess that every client matches a reply by its lease's ID. So they were resent in any order, and a client that pairs replies
+with requests by position took another lease's TTL for its own, five times in one run. They are now a queue (`TestUnansweredRenewalsAreSentAgainInTheirOrder`).
+
 ## Tests
 
 `TestAWriteIsAppliedAtMostOnce` runs the rule through delays, restarts and overrides, and `TestEachWeakenedRuleAppliesAWriteTwice` catches five weakened forms. It is a simulation of its own,

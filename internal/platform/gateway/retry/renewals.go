@@ -5,40 +5,33 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// renewals is the conversation of a stream that keeps leases alive. It counts the unanswered renewals of each lease.
-// To renew a lease twice does no harm, since a lease may always outlast its TTL.
-type renewals map[int64]int
+// renewals is the conversation of a stream that keeps leases alive. A member answers each renewal in its turn, and a client may
+// rely on that order. To renew a lease twice does no harm, since a lease may always outlast its TTL.
+type renewals struct{ unanswered []int64 }
 
-func newRenewals() renewals { return renewals{} }
+func newRenewals() *renewals { return new(renewals) }
 
-func (unanswered renewals) request(data []byte) []byte {
+func (rs *renewals) request(data []byte) []byte {
 	var r pb.LeaseKeepAliveRequest
 	if proto.Unmarshal(data, &r) == nil { // or else the member ends the stream
-		unanswered[r.ID]++
+		rs.unanswered = append(rs.unanswered, r.ID)
 	}
 	return data
 }
 
-func (unanswered renewals) response(data []byte) fate {
-	var r pb.LeaseKeepAliveResponse
-	if proto.Unmarshal(data, &r) == nil {
-		if unanswered[r.ID]--; unanswered[r.ID] <= 0 {
-			delete(unanswered, r.ID)
-		}
-	}
+func (rs *renewals) response([]byte) fate {
+	rs.unanswered = rs.unanswered[min(1, len(rs.unanswered)):]
 	return passed
 }
 
-func (unanswered renewals) resume() (again [][]byte, _ bool) {
-	for id, count := range unanswered {
-		for range count {
-			again = append(again, encode(&pb.LeaseKeepAliveRequest{ID: id}))
-		}
+func (rs *renewals) resume() (again [][]byte, _ bool) {
+	for _, id := range rs.unanswered {
+		again = append(again, encode(&pb.LeaseKeepAliveRequest{ID: id}))
 	}
 	return again, true
 }
 
-func (unanswered renewals) size() int { return 32 * len(unanswered) }
+func (rs *renewals) size() int { return 8 * len(rs.unanswered) }
 
 // encode is for a message with no text, which can't fail.
 func encode(m proto.Message) []byte {

@@ -134,16 +134,16 @@ func TestAStreamIsLeftToItsClientIfItsPlaceIsUnsure(t *testing.T) {
 	w.cannotResume()
 }
 
-func TestOnlyUnansweredRenewalsAreSentAgain(t *testing.T) {
+func TestUnansweredRenewalsAreSentAgainInTheirOrder(t *testing.T) {
 	r := newRenewals()
-	for _, id := range []int64{1, 2, 2} {
-		r.request(encode(&pb.LeaseKeepAliveRequest{ID: id}))
+	var asked [][]byte
+	for i := range int64(100) {
+		asked = append(asked, r.request(encode(&pb.LeaseKeepAliveRequest{ID: i * 7 % 30})))
 	}
-	for _, id := range []int64{2, 1} {
-		r.response(encode(&pb.LeaseKeepAliveResponse{ID: id, TTL: 5}))
-	}
+	r.response(encode(&pb.LeaseKeepAliveResponse{ID: 0, TTL: 5}))
+	r.response(encode(&pb.LeaseKeepAliveResponse{ID: 7, TTL: 5}))
 	again, _ := r.resume()
-	require.Equal(t, [][]byte{encode(&pb.LeaseKeepAliveRequest{ID: 2})}, again)
+	require.Equal(t, asked[2:], again)
 }
 
 func TestALaterMemberIsToldTheTimeThatIsLeft(t *testing.T) {

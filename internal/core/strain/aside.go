@@ -10,7 +10,7 @@ import (
 
 // A write waits for a slow member only if that leads, or holds the client's connection. Only the member itself can give
 // either up without failing a call, so it is the one to decide. It steps aside if its waits have lately been far longer than
-// usual, and a majority without it is far quicker. It asks the other voters for that, and needs no operator.
+// usual, and a majority without it is far quicker, or for a follower the leader is. It asks the other voters for that, and needs no operator.
 
 const (
 	// A member that finds the others no quicker asks again after firstPatience, and then after twice as long each time.
@@ -20,6 +20,8 @@ const (
 	// A member that uses busyMember of a core could be the cause of its own wait for one. If all of the
 	// machine's cores are busy, so could one that uses sharingMember.
 	busyMember, sharingMember Percent = 25, 10
+	// worthAMove is the least wait that a follower's clients are moved for, if a majority is not far quicker.
+	worthAMove = 4 * LeastWait
 	// Crowd is the number of connections past which their move is itself a load, since each makes a new handshake.
 	Crowd = 32
 )
@@ -137,6 +139,12 @@ func Heir(lag time.Duration, voters int, answers []Peer) (_ fleet.MemberID, foun
 		return cmp.Or(cmp.Compare(flaw[a.Unfit], flaw[b.Unfit]), cmp.Compare(flaw[a.Mirrored], flaw[b.Mirrored]), cmp.Compare(a.Lag, b.Lag))
 	})
 	return best.ID, !best.Unfit
+}
+
+// LeaderIsQuicker reports whether a follower that lags, and whose Signs.AtWorst is worst, should leave its clients to its leader.
+// Their writes wait for the leader anyway, so it need not be far quicker, and the other voters need not be quick at all.
+func LeaderIsQuicker(worst time.Duration, leader Peer) bool {
+	return leader.Lag != 0 && !leader.Unfit && worst >= max(2*leader.Lag, worthAMove)
 }
 
 // Asked notes that the member has asked the others, and whether it found an heir.

@@ -167,3 +167,44 @@ func TestTheLeadLeavesTheWorstOfStarvedHostsWithinItsBudget(t *testing.T) {
 	require.Less(t, float64(moves)/clusters/length.Hours(), 20.0, "moves in a cluster's hour")
 	require.Less(t, 100*led/worst, 10, "against a third by chance")
 }
+
+func TestClientsLeaveAStarvedFollowerThoughNoMajorityIsFarQuicker(t *testing.T) {
+	slow.Test(t)
+	const clusters, length = 150, 2 * time.Minute
+	// exposed returns for how much of the time the first follower kept its clients on a host that lost over half of its CPU.
+	exposed := func(toLeader bool) (share float64, moves int) {
+		var worst int
+		for c := range clusters {
+			var voters [3]*voter
+			for i := range voters {
+				voters[i] = &voter{host: newHost(3*c + i), signs: Signs{Saves: new(Waits), Wakes: new(Waits)}}
+				voters[i].usualSave, voters[i].usualWake = Usual(ms), Usual(ms/10)
+			}
+			follower, left := voters[1], false
+			for now := fleet.Uptime(time.Hour); now < fleet.Uptime(time.Hour+length) && !left; now = now.Add(Slice) {
+				var answers []Peer
+				for i, v := range voters {
+					if v.work(now); v != follower {
+						answers = append(answers, Peer{ID: fleet.MemberID(i), Lag: v.signs.AtWorst(now)})
+					}
+				}
+				worst += oneIf(follower.withheld() > 0.5)
+				if follower.ShouldAsk(now) {
+					_, left = Heir(follower.Lag(), len(voters), answers)
+					left = left || toLeader && LeaderIsQuicker(follower.signs.AtWorst(now), answers[0])
+					follower.Asked(left, now)
+				}
+			}
+			moves += oneIf(left)
+		}
+		return float64(worst) / float64(clusters*length/Slice), moves
+	}
+	before, movesBefore := exposed(false)
+	after, moves := exposed(true)
+	t.Logf("%.1f%% of the time with %d moves, against %.1f%% with %d if only a quick majority would do", 100*after, moves, 100*before, movesBefore)
+	require.Less(t, 2*after, before)
+	require.False(t, LeaderIsQuicker(30*ms, Peer{Lag: 20 * ms}), "both are slow")
+	require.False(t, LeaderIsQuicker(10*ms, Peer{Lag: ms}), "that is too little to move for")
+	require.False(t, LeaderIsQuicker(30*ms, Peer{Lag: ms, Unfit: true}))
+	require.False(t, LeaderIsQuicker(30*ms, Peer{}), "it gave no answer")
+}

@@ -14,7 +14,7 @@ const (
 	// A machine's recent figures reach back for about recentFor. Older ones foretold less on the hosts of a real run.
 	recentFor = 5 * time.Second
 	// One machine in unsteadyShare is unsteady for its waits, and one for its withheld CPU. The rest have room for their work.
-	unsteadyShare = 4
+	unsteadyShare = 3
 	// No write would notice less than leastWaited and leastWithheld, so in a calm fleet every machine is steady.
 	leastWaited, leastWithheld = LeastWait / 2, muchWithheld / 3
 )

@@ -142,6 +142,7 @@ func (m *member) takeStance(stance *strain.Stance) {
 }
 
 // findHeir asks the other voters how quick they are, until their answers are enough. It returns zero if they never are.
+// A follower has only clients to give up, and its leader may do for those.
 func (m *member) findHeir(ctx context.Context, lag time.Duration) fleet.MemberID {
 	others, members := m.otherVoters(), m.node.membership()
 	answers := make(chan strain.Peer, len(others))
@@ -156,7 +157,11 @@ func (m *member) findHeir(ctx context.Context, lag time.Duration) fleet.MemberID
 	}
 	var heard []strain.Peer
 	for range others {
-		heard = append(heard, <-answers)
+		answer := <-answers
+		if uint64(answer.ID) == m.node.Lead() && strain.LeaderIsQuicker(m.signs(api.Now()).AtWorst(api.Now()), answer) {
+			return answer.ID
+		}
+		heard = append(heard, answer)
 		if heir, found := strain.Heir(lag, len(others)+1, heard); found {
 			return heir
 		}

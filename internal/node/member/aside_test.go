@@ -32,27 +32,31 @@ func init() {
 	}
 }
 
+func namesItself(p *process) bool { return p.state().Leader == p.Identity.Member }
+
+// crownFirst asks for the lead to go to the first member, and returns nil if it is there.
+func crownFirst(c *cluster, members []*process) error {
+	if i := slices.IndexFunc(members, namesItself); i > 0 {
+		_, _ = api.HandOver.Call(c.context(), c.operator, members[i].Address.Control, message.HandOverRequest{Identity: members[i].Identity, To: members[0].Identity.Member})
+	} else if i == 0 {
+		return nil
+	}
+	return assert.AnError
+}
+
+// withSlowDisks has the first of three members lead, slows some of them down under writes, and then calls check.
 // No agent or operator takes part. Each write passes over a branch that writes, so a lost term would make its outcome unknown.
-func TestALeaderWhoseDiskTurnsSlowStepsAsideAndFailsNoWrite(t *testing.T) {
-	slow.Test(t)
-	t.Parallel()
+func withSlowDisks(t *testing.T, slowed []int, check func(c *cluster, members []*process, mend func())) {
 	c, flag := newCluster(t), filepath.Join(t.TempDir(), "slow")
 	members := c.form(3)
-	leader := members[0]
-	leader.kill()
-	cmd := leader.command()
-	cmd.Env = append(cmd.Env, slowWhileExists+"="+flag)
-	leader.launch(cmd).state()
+	for _, n := range slowed {
+		members[n].kill()
+		cmd := members[n].command()
+		cmd.Env = append(cmd.Env, slowWhileExists+"="+flag)
+		members[n].launch(cmd).state()
+	}
 	serve(time.Hour, members...)
-	leads := func(p *process) bool { return p.state().Leader == p.Identity.Member }
-	eventually(t, func() error {
-		if i := slices.IndexFunc(members, leads); i > 0 {
-			_, _ = api.HandOver.Call(c.context(), c.operator, members[i].Address.Control, message.HandOverRequest{Identity: members[i].Identity, To: leader.Identity.Member})
-		} else if i == 0 {
-			return nil
-		}
-		return assert.AnError
-	})
+	eventually(t, func() error { return crownFirst(c, members) })
 
 	var done atomic.Bool
 	var writers sync.WaitGroup
@@ -69,7 +73,26 @@ func TestALeaderWhoseDiskTurnsSlowStepsAsideAndFailsNoWrite(t *testing.T) {
 	}
 	time.Sleep(2 * time.Second) // in which it learns what is usual
 	require.NoError(t, os.WriteFile(flag, nil, 0o600))
-	require.Eventually(t, func() bool { return !leads(leader) && !leader.ready(0) }, soon, 20*time.Millisecond)
-	require.NoError(t, os.Remove(flag))
-	require.Eventually(t, func() bool { return leader.ready(0) }, 2*soon, 100*time.Millisecond)
+	check(c, members, func() { require.NoError(t, os.Remove(flag)) })
+}
+
+func TestALeaderWhoseDiskTurnsSlowStepsAsideAndFailsNoWrite(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	withSlowDisks(t, []int{0}, func(_ *cluster, members []*process, mend func()) {
+		leader := members[0]
+		require.Eventually(t, func() bool { return !namesItself(leader) && !leader.ready(0) }, soon, 20*time.Millisecond)
+		mend()
+		require.Eventually(t, func() bool { return leader.ready(0) }, 2*soon, 100*time.Millisecond)
+	})
+}
+
+func TestASlowFollowerLeavesItsClientsToAQuickLeaderThoughTheOtherIsSlowToo(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	withSlowDisks(t, []int{1, 2}, func(c *cluster, members []*process, _ func()) {
+		require.Eventually(t, func() bool { // on a busy host, the first may have stepped aside too
+			return crownFirst(c, members) == nil && !members[1].ready(0) && !members[2].ready(0) && members[0].ready(0)
+		}, soon, 20*time.Millisecond)
+	})
 }

@@ -2,6 +2,7 @@ package mirrored
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"requorum/internal/core/fleet"
@@ -17,10 +18,51 @@ const (
 	pieceBytes, pieceEvery = 1 << 20, 16 * time.Millisecond
 	// The member writes on meanwhile. It begins to wait for a mirror that has not caught up in so many rounds.
 	backlogRounds = 3
+	// Before a generation opens, piecesAhead may be on their way, so that the network and the keeper's disk work side by side.
+	piecesAhead = 4
 )
 
+// dialogue sends a link's saves until it is aligned.
+type dialogue struct {
+	write      func(mirror.Save) error
+	readAnswer func() error
+	unanswered int
+	// Answers are read as they come, one at a time, so that a keeper never waits to give one.
+	reading sync.Mutex
+	answers chan error
+}
+
+// send returns once no more than so many saves await their answers.
+func (d *dialogue) send(save mirror.Save, ahead int) error {
+	if err := d.write(save); err != nil {
+		return err
+	}
+	d.unanswered++
+	go func() {
+		d.reading.Lock()
+		defer d.reading.Unlock()
+		d.answers <- d.readAnswer()
+	}()
+	return d.await(ahead)
+}
+
+func (d *dialogue) exchange(save mirror.Save) error { return d.send(save, 0) }
+
+func (d *dialogue) await(left int) error {
+	for ; d.unanswered > left; d.unanswered-- {
+		if err := <-d.answers; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // sendBacklog brings a mirror that does not bind to within a piece of the committed entries, and returns what it then has.
-func (s *Set) sendBacklog(l *link, theirs mirror.Hello, exchange func(mirror.Save) error) (mirror.Hello, error) {
+func (s *Set) sendBacklog(l *link, theirs mirror.Hello, opened bool, talk *dialogue) (mirror.Hello, error) {
+	exchange := talk.exchange
+	if !opened {
+		exchange = func(piece mirror.Save) error { return talk.send(piece, piecesAhead) }
+	}
 	for round := range backlogRounds {
 		for goal := s.State().Hard.Commit; theirs.Log.Last.Index < goal; {
 			began := time.Now()
@@ -32,7 +74,7 @@ func (s *Set) sendBacklog(l *link, theirs mirror.Hello, exchange func(mirror.Sav
 			if theirs, err = s.sendPiece(l, theirs, piece, exchange); err != nil {
 				return theirs, err
 			}
-			if round == 0 {
+			if round == 0 && opened {
 				time.Sleep(pieceEvery - time.Since(began))
 			}
 		}
@@ -40,12 +82,12 @@ func (s *Set) sendBacklog(l *link, theirs mirror.Hello, exchange func(mirror.Sav
 	return theirs, nil
 }
 
-// nextPiece leaves the last one to the alignment, and all of them if anybody waits for that.
+// nextPiece leaves the last one to the alignment, and all of them if the member's saves wait for that.
 func (s *Set) nextPiece(l *link, theirs mirror.Hello) (piece mirror.Save, found bool) {
 	s.mu.Lock()
 	piece, last, binds := s.trimmed().Align(theirs), s.settled(), l.binds
 	s.mu.Unlock()
-	if binds || !s.config.Opened() || piece.After.Index >= last {
+	if binds || piece.After.Index >= last {
 		return piece, false
 	}
 	piece.Entries, _ = s.config.Log.Entries(piece.After.Index, last, pieceBytes) // the alignment meets any error again

@@ -21,7 +21,7 @@ const (
 	// A link is given up when an answer takes answerWait, and a second more for each slowBytes that were
 	// sent. A keeper that lost power resets nothing. The member goes on waiting either way.
 	answerWait, slowBytes = 5 * time.Second, 4 << 20
-	// A new mirror that still lacks more than primeBytes after its backlog is sent them before the member begins to wait for it.
+	// A new mirror that still lacks more than primeBytes after its backlog is sent them before a member that serves begins to wait for it.
 	primeBytes = 4 << 20
 )
 
@@ -127,10 +127,7 @@ func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 		_, err := conn.Write(frame)
 		return err
 	}
-	exchange := func(save mirror.Save) error {
-		if err := write(save); err != nil {
-			return err
-		}
+	talk := &dialogue{write: write, answers: make(chan error, piecesAhead+1), readAnswer: func() error {
 		if _, err := salt.ReadAnswer(in); err != nil {
 			return err
 		}
@@ -138,13 +135,17 @@ func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 		defer s.mu.Unlock()
 		l.since = time.Now()
 		return nil
-	}
-	if !s.config.Opened() {
+	}}
+	opened := s.config.Opened()
+	if !opened {
 		first.Hello.From = max(first.Hello.From, s.enough())
 	}
-	theirs, err := s.recall(l, *first.Hello, exchange)
+	theirs, err := s.recall(l, *first.Hello, talk.exchange)
 	if err == nil {
-		theirs, err = s.sendBacklog(l, theirs, exchange)
+		theirs, err = s.sendBacklog(l, theirs, opened, talk)
+	}
+	if err == nil {
+		err = talk.await(0)
 	}
 	if err == nil && theirs.Log.Last != first.Hello.Log.Last { // the volume may have been taken meanwhile
 		err = s.config.Prove()
@@ -155,12 +156,12 @@ func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 	if s.config.BeforeAligning != nil {
 		s.config.BeforeAligning(ctx)
 	}
-	save, count, binds, err := s.align(ctx, l, theirs, starting)
+	save, count, binds, err := s.align(ctx, l, theirs, starting, opened)
 	if err != nil {
 		return err
 	}
 	if !binds {
-		err = exchange(save)
+		err = talk.exchange(save)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		l.primed = err == nil
@@ -182,7 +183,7 @@ func (s *Set) run(ctx context.Context, l *link, starting bool) error {
 }
 
 // align returns the save that makes the mirror equal to the member, a save in flight included, and whether it binds.
-func (s *Set) align(ctx context.Context, l *link, theirs mirror.Hello, starting bool) (save mirror.Save, count Mark, binds bool, err error) {
+func (s *Set) align(ctx context.Context, l *link, theirs mirror.Hello, starting, opened bool) (save mirror.Save, count Mark, binds bool, err error) {
 	after, committed := s.committedFor(theirs)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -210,7 +211,7 @@ func (s *Set) align(ctx context.Context, l *link, theirs mirror.Hello, starting 
 	rest, err := s.entries(save.After.Index + fleet.Index(len(committed)))
 	save.Entries = slices.Concat(committed, rest)
 	l.aligning = sizeOf(save)
-	if err == nil && !l.binds && (l.primed || l.aligning <= primeBytes) {
+	if err == nil && !l.binds && (!opened || l.primed || l.aligning <= primeBytes) {
 		l.binds, l.since = true, time.Now()
 	}
 	return save, s.count, l.binds, err

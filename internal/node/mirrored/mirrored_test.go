@@ -43,6 +43,7 @@ type machine struct {
 	life     context.Context
 	kill     context.CancelFunc
 	standing mirror.Standing
+	dials    int
 	// slow is how long each save takes to reach it.
 	slow time.Duration
 	// unreadable fails a read of its entries.
@@ -95,6 +96,7 @@ func (m *machine) dial(_ context.Context, _ string, ref mirror.Ref) (io.ReadWrit
 	if m.life.Err() != nil {
 		return nil, errors.New("no keeper")
 	}
+	m.dials++
 	near, far := net.Pipe()
 	go m.keeper.Serve(m.life, ref, far) //nolint:errcheck // the member hears why
 	return slowLink{near, m.slow}, nil
@@ -569,6 +571,21 @@ func TestAGenerationOpensOnlyOnAMirrorWithTheWholeBacklog(t *testing.T) {
 			require.Equal(t, "its own", string(entries[len(entries)-1].Data))
 		})
 	}
+}
+
+func TestAnOpeningSendsItsBacklogInPiecesOverOneConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newMachine(t)
+		m := behindBy(t, k, 300)
+		m.opening.Store(true)
+		require.True(t, counts(m.put(t, 1<<32, strings.Repeat("x", 5<<20))))
+		k.slow = time.Second
+		m.Note(self, noted)
+		synctest.Wait()
+		require.EqualValues(t, 1e6, m.Status()[0].Sending)
+		require.NoError(t, m.Aligned(t.Context()))
+		require.Equal(t, 1, k.dials)
+	})
 }
 
 func TestOnlyAMirrorThatAGenerationOpensOnLeavesOutWhatIsArchived(t *testing.T) {

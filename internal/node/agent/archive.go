@@ -239,6 +239,7 @@ func (a *agent) archiveRound(ctx context.Context, p *process, all bool) error {
 		if len(r.root.Segments) == 0 {
 			r.root = backup.NewChain(r.root.Base, []backup.Segment{g})
 		}
+		a.tellArchived(p) // at once, since a long round would leave a recovery's mirrors all of it to take
 	}
 	return r.unread // an archive that can't be listed can't be restored
 }

@@ -212,11 +212,14 @@ func (s *Store) PutSegmentOn(ctx context.Context, c Cluster, branch Branch, g *S
 	if err != nil {
 		return err
 	}
-	whole.Grow(int(size) + bytes.MinRead)
-	if _, err := whole.ReadFrom(encrypted); err != nil {
-		return err
+	stored := packed.Bytes()
+	if encrypted != &packed {
+		whole.Grow(int(size) + bytes.MinRead)
+		if _, err := whole.ReadFrom(encrypted); err != nil {
+			return err
+		}
+		stored = whole.Bytes()
 	}
-	stored := whole.Bytes()
 	sum := sha256.Sum256(stored)
 	g.sum = sum[:segmentSumBytes]
 	// A chain would take a bad one before the retry's. After any other error it may be whole, and another leader may go on from it.

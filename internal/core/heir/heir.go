@@ -179,10 +179,8 @@ func (r *Recovery) decide(now time.Time) *message.CarryRequest {
 		return nil
 	}
 	r.certificate = &certificate
-	return &message.CarryRequest{
-		From: heir.Identity, To: r.will.Heir, Origin: certificate.Origin, Mirrors: Standbys(r.will, r.word.Agents), Certificate: r.certificate,
-		StandbysFrom: r.word.StandbysFrom,
-	}
+	standbys, from := Standbys(r.will, r.word.Agents), r.word.StandbysFrom
+	return &message.CarryRequest{From: heir.Identity, To: r.will.Heir, Origin: certificate.Origin, Mirrors: standbys, StandbysFrom: from, Certificate: r.certificate}
 }
 
 // Standbys returns the mirrors that a will's heir is carried with, given the addresses of their keepers.

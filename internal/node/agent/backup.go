@@ -16,7 +16,7 @@ import (
 	"requorum/internal/core/room"
 	"requorum/internal/durable"
 	"requorum/internal/node/backup"
-	"requorum/internal/node/etcddir"
+	"requorum/internal/node/restoring"
 	"requorum/internal/node/volume"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
@@ -170,11 +170,5 @@ func (a *agent) fetchBackup(ctx context.Context, b fleet.Backup, path string) er
 		return err
 	}
 	defer store.Close()
-	if cluster, bridge, is := backup.BridgeOf(b); is {
-		return a.crossBridge(ctx, store, cluster, bridge, path)
-	}
-	if err := store.Fetch(ctx, b, path); err != nil || b.Became == (fleet.Beginning{}) {
-		return err
-	}
-	return etcddir.BeginAgain(path, b.Applied, b.Became)
+	return restoring.FetchBase(ctx, store, b, path)
 }

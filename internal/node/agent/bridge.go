@@ -2,13 +2,10 @@ package agent
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"time"
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
-	"requorum/internal/node/etcddir"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -70,39 +67,4 @@ func (a *agent) storeWholeBridge(ctx context.Context, source fleet.Identity) (no
 		return none, err
 	}
 	return none, store.PutWholeBridge(ctx, backup.Cluster{Name: source.Volume.Cluster(), UID: source.UID}, spool)
-}
-
-// crossBridge makes the snapshot that a bridge stands for, from all that leads to it.
-func (a *agent) crossBridge(ctx context.Context, store *backup.Store, cluster backup.Cluster, g backup.Segment, path string) error {
-	chain, err := store.Approach(ctx, cluster, g)
-	if err != nil {
-		return err
-	}
-	contents, err := store.ReadSegment(ctx, cluster, g)
-	if err != nil {
-		return err
-	}
-	scratch, err := os.MkdirTemp(filepath.Dir(path), "bridge")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(scratch)
-	var base string
-	if chain.Base.Key != "" {
-		base = filepath.Join(scratch, "base.db")
-		if err := store.Fetch(ctx, chain.Base, base); err != nil {
-			return err
-		}
-	}
-	replay, err := etcddir.NewReplay(cluster.UID, base, scratch)
-	if err != nil {
-		return err
-	}
-	defer replay.Close()
-	if err := addSegments(ctx, store, cluster, chain, fleet.Moment{}, g.After.Index, replay); err != nil {
-		return err
-	}
-	crossing := contents.Crossing
-	bridge := etcddir.Bridge{Excerpt: etcddir.Excerpt{After: g.After, Last: crossing.Kept, Entries: contents.Entries}, Committed: crossing.Committed}
-	return replay.Cross(path, bridge, g.Last, crossing.Beginning)
 }

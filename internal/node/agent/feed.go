@@ -9,6 +9,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
+	"requorum/internal/node/restoring"
 	"requorum/internal/wire/api"
 	"requorum/internal/wire/rpc"
 )
@@ -55,7 +56,7 @@ func (a *agent) feedFromArchive(ctx context.Context, p *process) error {
 	if len(chain.Segments) == 0 || logBytes > databaseBytes {
 		return fleet.Refuse(fleet.Behind, "the archive has %d bytes that follow entry %s, for a database of %d, so it is copied instead", logBytes, from, databaseBytes)
 	}
-	err = eachSegment(ctx, store, cluster, chain.Segments, func(g backup.Segment, contents backup.Contents) error {
+	err = restoring.EachSegment(ctx, store, cluster, chain.Segments, func(g backup.Segment, contents backup.Contents) error {
 		_, err := give(g.After, contents.Entries)
 		return err
 	})

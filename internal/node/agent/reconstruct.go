@@ -10,15 +10,12 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/message"
 	"requorum/internal/node/backup"
 	"requorum/internal/node/etcddir"
+	"requorum/internal/node/restoring"
 )
-
-const segmentsAtOnce = 16
 
 // reconstruct checks all that a restore rests on before any cluster is touched. Its result is an
 // ordinary snapshot, so the rest is an import or an override.
@@ -48,14 +45,14 @@ func (a *agent) reconstructHere(ctx context.Context, req message.ReconstructRequ
 		return none, err
 	}
 	defer release()
-	result, err := a.replayChain(ctx, store, cluster, chain, req.To, scratch)
+	result, err := replayChain(ctx, store, cluster, chain, req.To, scratch)
 	for unread := []string{}; errors.Is(err, backup.ErrUnreadable); {
 		unread = append(unread, chain.Base.Key)
 		var noOther error
 		if chain, noOther = chainFor(ctx, store, cluster, req, unread); noOther != nil || os.RemoveAll(scratch) != nil {
 			break
 		}
-		result, err = a.replayChain(ctx, store, cluster, chain, req.To, scratch)
+		result, err = replayChain(ctx, store, cluster, chain, req.To, scratch)
 	}
 	if err == nil {
 		err = checkRestoredCopy(req, result)
@@ -90,18 +87,9 @@ func chainFor(ctx context.Context, store *backup.Store, c backup.Cluster, req me
 }
 
 // replayChain makes a snapshot of a moment, or of the chain's end, in a new directory. It returns the file's path.
-func (a *agent) replayChain(ctx context.Context, store *backup.Store, cluster backup.Cluster, chain backup.Chain, to fleet.Moment, scratch string) (string, error) {
-	if err := os.Mkdir(scratch, 0o700); err != nil {
-		return "", err
-	}
-	base, result := "", filepath.Join(scratch, "result.db")
-	if chain.Base.Key != "" {
-		base = filepath.Join(scratch, "base.db")
-		if err := a.fetchBackup(ctx, chain.Base, base); err != nil {
-			return "", err
-		}
-	}
-	replay, err := etcddir.NewReplay(cluster.UID, base, scratch)
+func replayChain(ctx context.Context, store *backup.Store, cluster backup.Cluster, chain backup.Chain, to fleet.Moment, scratch string) (string, error) {
+	result := filepath.Join(scratch, "result.db")
+	replay, err := restoring.Begin(ctx, store, cluster, chain.Base, scratch)
 	if err != nil {
 		return "", err
 	}
@@ -150,54 +138,22 @@ func (a *agent) fetchOrigin(ctx context.Context, id fleet.Identity, scratch stri
 
 // addSegments gives a replay the chain's entries up to a moment, if that is set, and no further than last.
 func addSegments(ctx context.Context, store *backup.Store, c backup.Cluster, chain backup.Chain, to fleet.Moment, last fleet.Index, replay *etcddir.Replay) error {
-	if err := store.CheckRivals(ctx, c, chain); err != nil {
-		return err
-	}
 	var known backup.Mark
 	if chain.Base.Key != "" {
 		known = backup.Mark{Index: chain.Base.Applied.Index, At: chain.Base.At}
 	}
-	err := eachSegment(ctx, store, c, chain.Segments, func(g backup.Segment, contents backup.Contents) (err error) {
-		through := g.Last.Index
-		if !to.Time.IsZero() {
-			if known, err = cutAt(to.Time, g, contents, known); err != nil {
-				return err
-			}
-			through = known.Index
+	err := restoring.AddSegments(ctx, store, c, chain, func(g backup.Segment, contents backup.Contents) (_ fleet.Index, err error) {
+		if to.Time.IsZero() {
+			return last, nil
 		}
-		if g.Last.Index <= min(through, last) {
-			replay.Reaches = max(replay.Reaches, g.Revision)
-		}
-		return replay.Add(etcddir.Excerpt{After: g.After, Entries: contents.Entries}, min(through, last))
-	})
+		known, err = cutAt(to.Time, g, contents, known)
+		return min(known.Index, last), err
+	}, replay)
 	if err != nil {
 		return err
 	}
 	if !to.Time.IsZero() && known.At.IsZero() {
 		return fleet.Refuse(fleet.Empty, "the store has nothing of %s from that early", c.Name)
-	}
-	return nil
-}
-
-// eachSegment reads several at once, and visits them in their order.
-func eachSegment(ctx context.Context, store *backup.Store, c backup.Cluster, segments []backup.Segment, visit func(backup.Segment, backup.Contents) error) error {
-	for batch := range slices.Chunk(segments, segmentsAtOnce) {
-		contents := make([]backup.Contents, len(batch))
-		reads, ctx := errgroup.WithContext(ctx)
-		for i, g := range batch {
-			reads.Go(func() (err error) {
-				contents[i], err = store.ReadSegment(ctx, c, g)
-				return err
-			})
-		}
-		if err := reads.Wait(); err != nil {
-			return err
-		}
-		for i, g := range batch {
-			if err := visit(g, contents[i]); err != nil {
-				return err
-			}
-		}
 	}
 	return nil
 }

@@ -20,6 +20,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/backup"
+	"requorum/internal/node/restoring"
 )
 
 func init() { blob.DefaultURLMux().RegisterBucket("slow", slowBucket{}) }
@@ -86,7 +87,7 @@ func TestAStoreThatIsSlowGivesASegment(t *testing.T) {
 		require.NoError(t, err)
 		defer slow.Close()
 		var got backup.Contents
-		require.NoError(t, eachSegment(t.Context(), slow, c, []backup.Segment{g}, func(_ backup.Segment, read backup.Contents) error { got = read; return nil }))
+		require.NoError(t, restoring.EachSegment(t.Context(), slow, c, []backup.Segment{g}, func(_ backup.Segment, read backup.Contents) error { got = read; return nil }))
 		require.Equal(t, want, got)
 	})
 }

@@ -46,7 +46,7 @@ func (a *agent) restoreLatest(ctx context.Context, store *backup.Store, c backup
 	if chain.End().Index == 0 {
 		return nil, errors.New("the store has neither a snapshot nor the start of the log")
 	}
-	result, err := a.replayChain(ctx, store, c, chain, fleet.Moment{}, scratch)
+	result, err := replayChain(ctx, store, c, chain, fleet.Moment{}, scratch)
 	if err != nil {
 		return nil, err
 	}

@@ -209,6 +209,14 @@ groups:
           summary: 'The logs of {{ $value | printf "%.0f" }} clusters are not reaching the backup store'
           next: requorum status
 
+      - alert: RequorumStandbyBehind
+        expr: count by (job, fleet) (min by (job, fleet, cluster) (requorum_cluster_standby_lag_seconds) > 30)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: '{{ $value | printf "%.0f" }} standby clusters are not keeping up with their sources'
+          next: requorum standby status
+
       - alert: RequorumRestoreFailed
         expr: quantile by (job, fleet) (0.5, requorum_clusters_unrestorable) >= 1
         for: 5m

@@ -104,6 +104,7 @@ tests:
       - { series: 'requorum_clusters_exposed{job="requorum",instance="op0"}', values: 3x130 }
       - { series: 'requorum_clusters_unarchived{job="requorum",instance="op0"}', values: 3x130 }
       - { series: 'requorum_clusters_unrestorable{job="requorum",instance="op0"}', values: 1x130 }
+      - { series: 'requorum_cluster_standby_lag_seconds{job="requorum",instance="op0",cluster="shop"}', values: 45x130 }
       - { series: 'requorum_oldest_observation_seconds{job="requorum",instance="op0"}', values: 45x130 }
       - { series: 'requorum_volume_room{job="requorum",instance="op0",zone="z0"}', values: 1x130 }
       - { series: 'requorum_members_wanted{job="requorum",instance="op0"}', values: 60x130 }
@@ -122,6 +123,7 @@ tests:
           - { labels: '{alertname="RequorumClustersNearQuota",severity="ticket"}', value: 1 }
           - { labels: '{alertname="RequorumClustersFull",severity="ticket"}', value: 1 }
           - { labels: '{alertname="RequorumBackupsBehind",severity="ticket"}', value: 1 }
+          - { labels: '{alertname="RequorumStandbyBehind",severity="ticket"}', value: 1 }
           - { labels: '{alertname="RequorumRestoreFailed",severity="ticket"}', value: 1 }
           - { labels: '{alertname="RequorumViewStale",severity="ticket"}', value: 1 }
           - { labels: '{alertname="RequorumFleetPaused",severity="ticket"}', value: 1 }

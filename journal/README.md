@@ -206,6 +206,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Only the operators have the backup key](decisions/operators-keep-the-backup-key.md). What one machine can read.
 - [A new fleet on a lost one's store](decisions/a-new-fleet-on-a-lost-ones-store.md). A name that the store already has.
 - [A lost site, and backups that are known to work](decisions/a-lost-site-and-trial-restores.md). Restoring everything, and knowing that it works.
+- [A standby cluster in another region](decisions/a-standby-in-another-region.md). Keeping a source shut that would recover by itself.
 
 ## Running a fleet
 

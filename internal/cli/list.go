@@ -52,9 +52,17 @@ func listCommand(g *globals) *cobra.Command {
 				}
 			}
 			return g.print(cmd, rows, func(w io.Writer) {
-				table := newColumns(w, "NAME", "STATE", "GENERATION", "VOTERS", "SEEN", "MIRRORS", "EXPOSED TO", "SIZE", "RELEASE")
+				headings := []any{"NAME", "STATE", "GENERATION", "VOTERS", "SEEN", "MIRRORS", "EXPOSED TO", "SIZE", "RELEASE"}
+				if slices.ContainsFunc(rows, func(c message.Summary) bool { return c.Standby != nil }) {
+					headings = append(headings, "STANDBY LAG")
+				}
+				table := newColumns(w, headings...)
 				for _, c := range rows {
-					table.row(c.Name, c.State, c.Generation, fmt.Sprintf("%d/%d", c.Voters, c.Members), rounded(c.Age)+" ago", c.Mirrors, orDash(firstFew(c.Exposed, 2)), partOf(c.Bytes, c.Quota), orDash(rollout.Names(c.Releases)))
+					lag := "-"
+					if c.Standby != nil {
+						lag = rounded(c.Standby.Lag)
+					}
+					table.row([]any{c.Name, c.State, c.Generation, fmt.Sprintf("%d/%d", c.Voters, c.Members), rounded(c.Age) + " ago", c.Mirrors, orDash(firstFew(c.Exposed, 2)), partOf(c.Bytes, c.Quota), orDash(rollout.Names(c.Releases)), lag}[:len(headings)]...)
 				}
 				table.flush()
 			})

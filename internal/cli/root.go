@@ -52,7 +52,7 @@ var sections = []struct {
 	{"See what is happening:", []string{"status", "list", "explain", "plan", "console", "whatif"}},
 	{"Act in an incident:", []string{"override", "diff", "keep", "prioritize", "pause", "resume", "ledger"}},
 	{"Check afterwards:", []string{"verify", "report", "events", "audit", "overrides", "salvage"}},
-	{"Change the fleet:", []string{"apply", "export", "adopt", "import", "backup", "backups", "restore", "delete", "erase", "store", "upgrade", "rollout", "replace", "maintenance", "drain", "undrain", "credentials", "revoke", "authority"}},
+	{"Change the fleet:", []string{"apply", "export", "adopt", "standby", "import", "backup", "backups", "restore", "delete", "erase", "store", "upgrade", "rollout", "replace", "maintenance", "drain", "undrain", "credentials", "revoke", "authority"}},
 	{"Any stopped etcd, with no fleet:", []string{"inspect", "rescue", "unseal"}},
 	{"Break a local fleet:", []string{"sim", "drill"}},
 	{"Run one part:", []string{"operator", "agent", "member", "gateway"}},

@@ -42,7 +42,7 @@ func verifyCommand(g *globals) *cobra.Command {
 				for _, v := range results {
 					if v.OK && v.Follows {
 						copies++
-						fmt.Fprintf(w, "%s is an adoption's copy. It took a read, with equal keys on every voter.\n", v.Cluster)
+						fmt.Fprintf(w, "%s is a standby, or an adoption's copy. It took a read, with equal keys on every voter.\n", v.Cluster)
 					}
 				}
 				if rest := len(results) - copies; rest > 0 || copies == 0 {

@@ -68,5 +68,10 @@ func (s *Server) assessToRewind(ctx context.Context, name fleet.ClusterName) (me
 			return message.Assessment{}, err
 		}
 	}
+	if s.RecallStandby != nil {
+		if err := s.RecallStandby(ctx, name); err != nil {
+			return message.Assessment{}, err
+		}
+	}
 	return s.assess(ctx, name)
 }

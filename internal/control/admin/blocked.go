@@ -19,6 +19,8 @@ func groupByCause(blocked []fleet.Cluster) []api.BlockedGroup {
 		cause := fleet.Unchecked
 		if c.Blocked != nil {
 			cause = c.Blocked.Cause
+		} else if fate := c.StandbyCluster.Fate; fate.Binds() {
+			cause = fate.Cause()
 		}
 		byCause[cause] = append(byCause[cause], c.Spec.Name)
 	}

@@ -147,6 +147,9 @@ func (s *Server) restoreInPlace(ctx context.Context, req message.RestoreRequest)
 	if err == nil && s.RefuseCopy != nil {
 		err = s.RefuseCopy(look.Record)
 	}
+	if err == nil && look.Record.Inherited && s.RefuseSuccession != nil {
+		err = s.RefuseSuccession(ctx, req.ClusterRef)
+	}
 	if err != nil {
 		return made, err
 	}

@@ -63,6 +63,10 @@ type Deps struct {
 	NoteCutover func(context.Context, fleet.ClusterName) error
 	// RefuseCopy, if set, fails for an adoption's copy that has not been cut over.
 	RefuseCopy func(fleet.Cluster) error
+	// RecallStandby, if set, puts a standby cluster on record that only the store knows of.
+	RecallStandby func(context.Context, fleet.ClusterName) error
+	// RefuseSuccession, if set, fails for a lost fleet's cluster whose place a standby cluster has taken, or may take.
+	RefuseSuccession func(context.Context, message.ClusterRef) error
 	// Unrestorable, if set, returns the clusters whose last trial of a restore failed.
 	Unrestorable func() []fleet.ClusterName
 	// Expired, if set, returns the silent machines whose certificates have run out, in order.

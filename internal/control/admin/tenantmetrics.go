@@ -15,6 +15,7 @@ var (
 	troubleMetric = describe("cluster_trouble", "One series for each thing that is wrong with a cluster.", "cluster", "priority", "trouble")
 	bytesMetric   = describe("cluster_bytes", "The size of a cluster's database.", "cluster")
 	quotaMetric   = describe("cluster_quota_bytes", "The most that it may be.", "cluster")
+	lagMetric     = describe("cluster_standby_lag_seconds", "The time since a standby was last seen to have all that its source had archived.", "cluster")
 	clientMetric  = describe("cluster_certificate_end_timestamp_seconds", "When a certificate ends that its clients use, if that is within 14 days.", "cluster")
 )
 
@@ -39,6 +40,9 @@ func collectTenants(rows []message.Summary, records []fleet.Cluster, unrestorabl
 		trouble("unarchived", row.Unarchived)
 		trouble("unrestorable", slices.Contains(unrestorable, row.Name))
 		trouble("missed-writes", slices.Contains(missed, row.Name))
+		if row.Standby != nil {
+			gauge(lagMetric, int(row.Standby.Lag.Seconds()), string(row.Name))
+		}
 		if !row.CertificateEnds.IsZero() {
 			gauge(clientMetric, int(row.CertificateEnds.Unix()), string(row.Name))
 		}

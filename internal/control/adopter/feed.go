@@ -55,10 +55,14 @@ func (b *batch) add(r *pb.InternalRaftRequest, mark adoption.Mark) error {
 }
 
 // send gives requests to the copy's leader, and notes how the copy stands after them.
-func (t *attempt) send(ctx context.Context, requests [][]byte) (state api.CopyState, err error) {
+func (t *attempt) send(ctx context.Context, requests [][]byte) (api.CopyState, error) {
 	t.copy.calling.Lock()
 	defer t.copy.calling.Unlock()
-	c := t.cluster(t.name)
+	return t.sendTo(ctx, t.cluster(t.name), requests)
+}
+
+// sendTo reaches only the generation that a record names.
+func (t *attempt) sendTo(ctx context.Context, c fleet.Cluster, requests [][]byte) (state api.CopyState, err error) {
 	voters := slices.DeleteFunc(slices.Clone(c.Members), func(m fleet.Member) bool { return m.Role != fleet.Voter || c.UID != t.claimed.UID })
 	first := max(0, slices.IndexFunc(voters, func(m fleet.Member) bool { return m.Volume == t.copy.leader }))
 	err = errors.New("the new cluster has no voter yet")

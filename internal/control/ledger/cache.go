@@ -150,6 +150,7 @@ type cache struct {
 	order    *order
 	loads    atomic.Int64
 	adoption atomic.Int64
+	standby  atomic.Int64
 	opened   map[fleet.ClusterUID]fleet.Generation
 	settings fleet.Settings
 	// settingsAt is the version of the settings.
@@ -338,6 +339,7 @@ func (c *cache) deleteAll() []*mvccpb.Event {
 
 func (c *cache) apply(ctx context.Context, source *etcdserver.EtcdServer, events []*mvccpb.Event, revision int64) error {
 	c.noteAdoptions(events)
+	c.noteStandbys(events)
 	changed, settings, err := decodeEvents(events)
 	if err != nil {
 		return errors.Join(errUnreadable, err)

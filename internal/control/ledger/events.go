@@ -63,7 +63,11 @@ func (s *Store) listAlone(ctx context.Context, e fleet.Event) error {
 // EventOf says that the caller has done something now.
 func EventOf(ctx context.Context, what string) fleet.Event {
 	const maxRunes = 1200 // more than a change of every field takes
-	return fleet.Event{At: time.Now().UTC().Truncate(time.Millisecond), By: rpc.Caller(ctx).String(), What: fmt.Sprintf("%.*s", maxRunes, what)}
+	by := "operator"      // of its own accord
+	if caller := rpc.Caller(ctx); caller.Role != "" {
+		by = caller.String()
+	}
+	return fleet.Event{At: time.Now().UTC().Truncate(time.Millisecond), By: by, What: fmt.Sprintf("%.*s", maxRunes, what)}
 }
 
 func inOrder(each ...[]fleet.Event) []fleet.Event {

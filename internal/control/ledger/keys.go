@@ -20,6 +20,7 @@ var fates = map[string]fate{
 	rowsHead:       restated,
 
 	certificatePrefix: keptAsItIs, // unless the name has passed to another cluster
+	standbyPrefix:     keptAsItIs, // the store's note of its fate outweighs it, and gives back a lost one
 	timelinePrefix:    keptAsItIs, // each names its cluster's UID
 	overridePrefix:    keptAsItIs, // the store gives back the lost ones, and later outcomes
 	deletedPrefix:     keptAsItIs, // machines give back the lost ones

@@ -68,6 +68,7 @@ func (o *Operator) Summary(c fleet.Cluster) message.Summary {
 func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 	s := o.hints.survey(c)
 	row := message.Summary{Name: c.Spec.Name, UID: c.UID, Generation: c.Generation, Members: c.Spec.Members, Voters: s.Serving - s.Sick, Age: s.Age, NoSpace: s.NoSpace, NearQuota: s.Tight, Outdated: s.Outdated}
+	row.Standby = o.standbys.Load().Describe(c)
 	row.Bytes, row.Quota = o.databaseBytes(&c), c.Spec.Tuning.Quota()
 	row.OnTwoVoters, row.Unarchived, row.ArchiveOff = c.Phase == fleet.Open && s.Voters == 2, s.Unarchived, s.ArchiveOff
 	if row.Unarchived && s.ArchivedAt != 0 {
@@ -91,7 +92,7 @@ func (o *Operator) stateOf(c fleet.Cluster) message.Summary {
 		row.State, row.Voters = message.Disputed, 0
 	case !s.Down() && s.Serving-s.Hung < fleet.Majority(s.Voters):
 		row.State = message.Recovering
-	case !s.Down() && (o.adopter.Load().Forgotten(c) || o.adopter.Load().StaysShut(c)):
+	case !s.Down() && (o.adopter.Load().Forgotten(c) || o.adopter.Load().StaysShut(c) || o.standbys.Load().WhyShut(c) != ""):
 		row.State = message.Blocked
 	case s.NoSpace && !s.Down():
 		row.State = message.Full
@@ -179,6 +180,9 @@ func (o *Operator) assessRecord(ctx context.Context, record ledger.Record) (mess
 	}
 	if a.Verdict == string(plan.None) && o.adopter.Load().StaysShut(record.Cluster) {
 		a.Conclusion = "Its cutover has been decided, but it has not opened, so neither it nor the old cluster takes writes. `requorum adopt status` says what it waits for."
+	}
+	if why := o.standbys.Load().WhyShut(record.Cluster); why != "" && a.Verdict == string(plan.None) {
+		a.Conclusion = why
 	}
 	if pause := o.pauseOf(record.Cluster); pause != nil {
 		a.Conclusion = "Paused by " + pause.By + " (" + pause.Reason + "). Otherwise: " + a.Conclusion

@@ -22,6 +22,7 @@ import (
 	"requorum/internal/control/adopter"
 	"requorum/internal/control/ledger"
 	"requorum/internal/control/meter"
+	"requorum/internal/control/standbys"
 	"requorum/internal/control/upgrade"
 	"requorum/internal/core/detect"
 	"requorum/internal/core/fleet"
@@ -116,6 +117,7 @@ type Operator struct {
 	releases  upgrade.Watch
 	visits    visits
 	adopter   atomic.Pointer[adopter.Adopter]
+	standbys  atomic.Pointer[standbys.Steward]
 	moved     atomic.Pointer[fleet.OperatorZones]
 	line      atomic.Pointer[repairLine]
 
@@ -206,6 +208,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	people := admin.Mount(mux, deps)
 	adoptions := o.mountAdopter(mux, people)
+	steward := o.mountSteward(mux, adoptions)
 
 	handler := deps.Guard(mux)
 	if cfg.Front != nil {
@@ -221,7 +224,7 @@ func Run(ctx context.Context, cfg Config) error {
 		func(ctx context.Context) { o.uploadKept(ctx, people) },
 		func(ctx context.Context) { o.finishRestores(ctx, people) },
 		func(ctx context.Context) { o.inventory.run(ctx, o.crew.turns.hurrying) },
-		adoptions.Run, deps.Meter.Run, people.FollowAuthority, deps.Steerer.Run, o.followZones,
+		adoptions.Run, steward.Run, deps.Meter.Run, people.FollowAuthority, deps.Steerer.Run, o.followZones,
 		o.hints.run, o.listener.run, o.peers.run, o.queues.run, o.crew.run, o.crew.turns.line.run, o.wardens.hand, o.wardens.review, o.checkpointFloors, o.keepStore, o.tellDeletions, o.keepBackups, o.keepTrying, o.keepArchives, o.mendArchives, o.compareWithStore, o.gatherLateBackups,
 	} {
 		group.Go(func() error { loop(ctx); return nil })

@@ -8,8 +8,10 @@ type Link uint64
 // Copy is what a database notes of itself while it follows an old cluster.
 type Copy struct {
 	// Of is the only cluster that the note keeps shut. Another that is restored from its backups takes writes.
-	Of   fleet.ClusterUID `json:"of"`
-	Link Link             `json:"link"`
+	Of fleet.ClusterUID `json:"of"`
+	// Standby is set if it follows another fleet's archive, and so passes no call on (rule 26).
+	Standby bool `json:"standby,omitzero"`
+	Link    Link `json:"link"`
 	// At is the last old entry that it has. Its term is zero while a gap after it is partly filled.
 	At fleet.Position `json:"at"`
 	// Entry is where Link is in the copy's own log.
@@ -33,5 +35,5 @@ func (c Copy) Take(m Mark, entry fleet.Index) (_ Copy, taken bool) {
 	if m.After != c.Link && (m.Link != c.Link || entry != c.Entry) {
 		return c, false
 	}
-	return Copy{Of: c.Of, Link: m.Link, At: m.At, Entry: entry}, true
+	return Copy{Of: c.Of, Standby: c.Standby, Link: m.Link, At: m.At, Entry: entry}, true
 }

@@ -152,6 +152,8 @@ type State struct {
 	Sighted Sighted `json:"sighted,omitzero"`
 	// Inherited is set while the record only stands for a cluster that another fleet left in the backup store.
 	Inherited bool `json:"inherited,omitzero"`
+	// StandbyCluster is the last one that has followed this cluster from another fleet (rule 26).
+	StandbyCluster StandbyCluster `json:"standbyCluster,omitzero"`
 	// Pause stops all work on the cluster.
 	Pause *Pause `json:"pause,omitempty"`
 	Recovery

@@ -42,6 +42,7 @@ func (c Cluster) oldForm() Cluster {
 	c.Spec.Tuning.Retry = false                   // nor the gateway that ends TLS
 	c.Will = nil                                  // none is made until the version is raised
 	c.Contested = nil                             // nor contested
+	c.StandbyCluster = StandbyCluster{}           // nor does a standby cluster follow it
 	c.Partial = nil                               // no such deletion is accepted until the version is raised
 	if c.Provisional != nil {
 		c.Provisional = &Provisional{Before: c.Provisional.Before, Sources: slices.Clone(c.Provisional.Sources)}

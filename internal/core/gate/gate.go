@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"requorum/internal/core/fleet"
+	"requorum/internal/core/standby"
 )
 
 // Why a gate does not answer.
@@ -53,6 +54,8 @@ type View struct {
 	Barred bool
 	// Uncompared is set from a start until its copy is like another voter's, or it is the only voter.
 	Uncompared bool
+	// Standby is zero unless its cluster has a standby in another fleet.
+	Standby standby.Permission
 }
 
 // Terms are the term of the last entry that a member has applied, and Raft's own, read after that.
@@ -110,7 +113,7 @@ func (g *Gate) mute(v View) error {
 	case g.LeaseLeft(v.Now) <= 0:
 		return ErrNoLease
 	}
-	return nil
+	return v.Standby.Refusal(v.Now)
 }
 
 // Pass is asked before a call reads the database, and again before each reply or event leaves, since

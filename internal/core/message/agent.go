@@ -114,6 +114,8 @@ type Permit struct {
 	Tuning   fleet.Tuning   `json:"tuning,omitzero"`
 	Limits   fleet.Limits   `json:"limits,omitzero"`
 	ClientCA fleet.ClientCA `json:"clientCA,omitempty"`
+	// Standby is the fate of its cluster's standby in another fleet, if it has had one.
+	Standby fleet.StandbyFate `json:"standby,omitzero"`
 	// Mirrors are merged with the agent's own and the manifest's.
 	Mirrors fleet.MirrorNotes `json:"mirrors,omitzero"`
 	// Unopened spares a request for a lease that would be refused.

@@ -64,8 +64,16 @@ type Summary struct {
 	BackupAge time.Duration `json:"backupAge,omitempty"`
 	// ArchiveOff is set if a voter's agent was told not to archive.
 	ArchiveOff bool `json:"archiveOff,omitempty"`
+	// Standby is set if it follows a cluster of another fleet, and serves no client.
+	Standby *StandbyRow `json:"standby,omitempty"`
 	// Age is that of the oldest observation behind this row.
 	Age time.Duration `json:"age"`
+}
+
+// StandbyRow is what a Summary has of a standby cluster.
+type StandbyRow struct {
+	// Lag is the time since it was last seen to have all that its source had archived.
+	Lag time.Duration `json:"lag"`
 }
 
 // Assessment is the result of a fresh look at one cluster that changed nothing.

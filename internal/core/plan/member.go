@@ -130,7 +130,7 @@ func (p *planner) run(m fleet.Member, class admission.Class) {
 		}
 		p.do(m.Volume, class, Step{Run: &message.Permit{
 			Identity: id, Starts: s.Agent.Starts, Floor: recovery.FloorOf(&p.Cluster, p.Floors, m), Tuning: p.Cluster.Spec.Tuning, Unopened: p.Cluster.Phase != fleet.Open,
-			Limits: p.Cluster.Spec.Limits, ClientCA: p.Cluster.Spec.ClientCA, Mirrors: p.mirrorNotes(m),
+			Limits: p.Cluster.Spec.Limits, ClientCA: p.Cluster.Spec.ClientCA, Standby: p.Cluster.StandbyCluster.Fate, Mirrors: p.mirrorNotes(m),
 		}})
 	}
 }

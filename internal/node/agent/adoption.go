@@ -11,6 +11,8 @@ func checkRestoredCopy(req message.ReconstructRequest, database string) error {
 	switch note, err := etcddb.FollowingIn(database); {
 	case err != nil, note == nil, note.Of != req.UID:
 		return err
+	case note.Standby && (req.BeginsHere || !req.To.Time.IsZero()):
+		return fleet.Refuse(fleet.Unsealed, "%s was then only a standby, and its source may still take writes: restore it to a revision, with --as", req.Cluster)
 	case req.BeginsHere:
 		return fleet.Refuse(fleet.Unsealed, "%s was then only the copy of an etcd that was being adopted, and that one may still take writes. "+
 			"`delete` it and `adopt start` again, or if that etcd is gone for good, restore it with --as", req.Cluster)

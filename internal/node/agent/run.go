@@ -84,7 +84,7 @@ func (a *agent) start(s *slot, permit message.Permit) (*process, error) {
 		Mirrored: permit.Floor.Merge(a.floors.member(permit.Identity)).Commit.Index, Revoked: strings.Join(a.unsavedRevoked(), "\n"),
 	}
 	if config.Credentials, err = a.memberCredentials(a.life, s.id, false); err == nil {
-		if err = etcddir.Flush(volume.DataDir(s.dir)); err == nil {
+		if err = errors.Join(volume.NoteStandby(s.dir, permit.Standby), etcddir.Flush(volume.DataDir(s.dir))); err == nil {
 			err = lock.Write(m)
 		}
 		a.noteFault(s, permit, err)

@@ -131,6 +131,11 @@ func (s *Store) Latest(ctx context.Context, c Cluster) (base fleet.Backup, _ []S
 // segments returns those that end at a position or later.
 func (s *Store) segments(ctx context.Context, c Cluster, from fleet.Position) (sound, damaged []Segment, _ error) {
 	objects, err := s.listArchive(ctx, c, from)
+	sound, damaged = objects.segments(c)
+	return sound, damaged, err
+}
+
+func (objects listing) segments(c Cluster) (sound, damaged []Segment) {
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
 		// One that was written again since its mark has been repaired.
 		mark := objects[key+damagedSuffix]
@@ -143,7 +148,7 @@ func (s *Store) segments(ctx context.Context, c Cluster, from fleet.Position) (s
 			damaged = append(damaged, g)
 		}
 	}
-	return sound, damaged, err
+	return sound, damaged
 }
 
 func (s *Store) listArchive(ctx context.Context, c Cluster, from fleet.Position) (listing, error) {

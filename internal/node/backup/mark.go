@@ -52,7 +52,9 @@ func (s *Store) unlessMarked(found bool, err error) error {
 	if errors.Is(err, ErrUnmounted) {
 		return fmt.Errorf("%s has %w: %w", s.name, ErrUnmarked, err)
 	}
-	if err == nil && !found {
+	if err == nil && !found && s.foreign {
+		return fmt.Errorf("%s has %w, so it may not be mounted, or may be the wrong place", s.name, ErrUnmarked)
+	} else if err == nil && !found {
 		return fmt.Errorf("%s has %w, so it may not be mounted, or may be the wrong place. If it is the right place, run `requorum store claim`", s.name, ErrUnmarked)
 	}
 	return err

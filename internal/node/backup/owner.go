@@ -95,7 +95,9 @@ func (s *Store) keepIfOwner(ctx context.Context, keys ...string) error {
 
 func (s *Store) checkOwnerWithin(ctx context.Context, trusted time.Duration) error {
 	w := s.writer
-	if w == nil {
+	if s.foreign {
+		return ErrNotOwner
+	} else if w == nil {
 		return nil
 	} else if err := s.checkClaim(ctx); err != nil {
 		return err

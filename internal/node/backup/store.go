@@ -38,6 +38,8 @@ type Store struct {
 	// writer is set for an operator or an agent, and operators for an agent.
 	writer    *writer
 	operators Operators
+	// foreign is set for another fleet's store, in which nothing is marked or removed.
+	foreign bool
 	// Stored, if set before any use, is told of each object that has been uploaded.
 	Stored func(key string, bytes int64)
 	// lastTimed is what TimeEntriesBy was given, or nil.

@@ -16,6 +16,7 @@ import (
 	"requorum/internal/core/adoption"
 	"requorum/internal/core/fleet"
 	"requorum/internal/node/boltfile"
+	"requorum/internal/node/tickets"
 )
 
 // followingKey is a row of the meta bucket, in the copy of a cluster that is being adopted. It is null once that has opened,
@@ -79,14 +80,18 @@ func noteFollowing(be backend.Backend, c *adoption.Copy) {
 	tx.UnsafePut(schema.Meta, followingKey, text)
 }
 
-// Marked encodes a request for a copy. It keeps its user, and loses its ID, since nobody there waits for it.
+// Marked encodes a request for a copy. It keeps its user and its ticket, and loses its ID, since nobody there waits for it.
 func Marked(r *pb.InternalRaftRequest, m adoption.Mark) ([]byte, error) {
 	r.ID, r.Header = 0, &pb.RequestHeader{Username: r.GetHeader().GetUsername(), AuthRevision: r.GetHeader().GetAuthRevision()}
 	mark, err := binary.Append(nil, binary.BigEndian, m)
 	if err != nil {
 		return nil, err
 	}
-	r.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, markField, protowire.BytesType), mark))
+	var kept []byte
+	if t, found := tickets.Of(r); found {
+		kept = tickets.Attach(nil, t)
+	}
+	r.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(kept, markField, protowire.BytesType), mark))
 	return proto.Marshal(r)
 }
 
@@ -131,10 +136,22 @@ func TakeFed(be backend.Backend, r *pb.InternalRaftRequest, entry fleet.Index) e
 	switch now, taken := was.Take(mark, entry); {
 	case mark.Opens:
 		noteFollowing(be, nil)
-	case !taken:
+	case !taken, was.Standby && alarmed(be):
 		return ErrOutOfOrder
 	default:
 		noteFollowing(be, &now)
 	}
 	return nil
+}
+
+// alarmed reports whether an alarm is up. A copy would then refuse puts that its source took, and go on with other entries.
+func alarmed(be backend.Backend) (found bool) {
+	tx := be.BatchTx()
+	tx.LockOutsideApply()
+	defer tx.Unlock()
+	_ = tx.UnsafeForEach(schema.Alarm, func(_, _ []byte) error { // which never fails
+		found = true
+		return nil
+	})
+	return found
 }

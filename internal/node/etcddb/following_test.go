@@ -25,3 +25,21 @@ func TestAnOpeningInTheLogIsAppliedWhicheverLinkItNames(t *testing.T) {
 	require.NoError(t, TakeFed(be, r, 1))
 	require.True(t, CutOver(be))
 }
+
+// Under an alarm the copy would refuse a put that its source took, and take the deletion after it.
+func TestAStandbyTakesNothingWhileAnAlarmIsUp(t *testing.T) {
+	be := backend.NewDefaultBackend(zap.NewNop(), filepath.Join(t.TempDir(), "db"))
+	defer be.Close()
+	schema.CreateMetaBucket(be.BatchTx())
+	alarms, full := schema.NewAlarmBackend(zap.NewNop(), be), &pb.AlarmMember{MemberID: 1, Alarm: pb.AlarmType_NOSPACE}
+	alarms.CreateAlarmBucket()
+	noteFollowing(be, &adoption.Copy{Standby: true, Link: 7})
+	r := new(pb.InternalRaftRequest)
+	_, err := Marked(r, adoption.Mark{After: 7, Link: 8})
+	require.NoError(t, err)
+	alarms.MustPutAlarm(full)
+	require.ErrorIs(t, TakeFed(be, r, 1), ErrOutOfOrder)
+	alarms.MustDeleteAlarm(full)
+	require.NoError(t, TakeFed(be, r, 2))
+	require.True(t, Following(be).Standby)
+}

@@ -16,6 +16,11 @@ func (c *Copy) MakeFollower(path string, of fleet.ClusterUID) error {
 	return c.writeSnapshot(path, etcddb.Settlement{Following: &adoption.Copy{Of: of, At: c.Disk.Applied}}, os.Rename)
 }
 
+// MakeStandby is MakeFollower for a cluster that is fed from another fleet's archive.
+func (c *Copy) MakeStandby(path string, of fleet.ClusterUID) error {
+	return c.writeSnapshot(path, etcddb.Settlement{Following: &adoption.Copy{Of: of, Standby: true, At: c.Disk.Applied}}, os.Rename)
+}
+
 // V2Write returns the key that an entry of etcd 3.5 may write for a client of the v2 API.
 func V2Write(payload []byte) (key string, found bool) {
 	keys := v2Keys{}

@@ -208,11 +208,19 @@ func (r *Replay) Add(x Excerpt, through fleet.Index) error {
 // Finish applies the entries with etcd's own code, and makes the first snapshot into the new one. It stops at a revision, unless that is zero.
 // With andRest it goes on from there with whatever changes no key.
 func (r *Replay) Finish(path string, until fleet.Revision, andRest bool) error {
+	return r.finish(path, etcddb.Settlement{Shrink: true, Disarm: true, Until: until, AndRest: andRest, Reaches: min(r.Reaches, cmp.Or(until, r.Reaches))})
+}
+
+// FinishWithAlarms applies all the entries, and leaves any alarm up.
+func (r *Replay) FinishWithAlarms(path string) error {
+	return r.finish(path, etcddb.Settlement{Shrink: true, Reaches: r.Reaches})
+}
+
+func (r *Replay) finish(path string, job etcddb.Settlement) error {
 	if err := r.out.out.Flush(); err != nil {
 		return err
 	}
 	r.copy.Disk.Log = r.history.Log
-	job := etcddb.Settlement{Shrink: true, Disarm: true, Until: until, AndRest: andRest, Reaches: min(r.Reaches, cmp.Or(until, r.Reaches))}
 	return r.copy.writeSnapshot(path, job, os.Rename)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/gate"
+	"requorum/internal/core/standby"
 	"requorum/internal/wire/api"
 )
 
@@ -167,7 +168,7 @@ func (g *Gate) Await(ctx context.Context, limit time.Duration) error {
 // hold is Await for a client's call.
 func (g *Gate) hold(ctx context.Context, limit time.Duration) error {
 	err := g.Await(ctx, BriefWait)
-	if err == nil || errors.Is(err, gate.ErrNotVoter) || errors.Is(err, gate.ErrBarred) {
+	if err == nil || errors.Is(err, gate.ErrNotVoter) || errors.Is(err, gate.ErrBarred) || errors.Is(err, standby.ErrReplaced) {
 		return err
 	}
 	return g.Await(ctx, limit-BriefWait)

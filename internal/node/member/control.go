@@ -72,6 +72,7 @@ func (m *member) controlCalls() http.Handler {
 	api.StreamBackup.HandleStream(mux, m.backUp)
 	api.ExportMember.HandleStream(mux, m.exportUnopened)
 	api.Vouch.Handle(mux, m.vouch)
+	api.TellOfStandby.Handle(mux, m.hearOfStandby)
 	m.node.copy.Handle(mux)
 	// An agent can give a lease and read the whole database.
 	return rpc.Only(pki.Identity{Role: pki.Agent, Name: string(m.Machine)}, mux)

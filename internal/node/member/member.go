@@ -133,6 +133,7 @@ func (m *member) run(ctx context.Context) error {
 		go m.commitOften(life)
 		go m.announceLaps(life)
 		go m.renewLease(life)
+		m.node.standby.run(func() { m.mindStandby(life) })
 		go m.leases.Run(life)
 		go m.boundReplay(life)
 		go m.releaseLog(life)
@@ -213,6 +214,9 @@ func open(c Config) (*member, error) {
 	m.node.port.laps.open()
 	m.others = peering.Others{Client: rpc.NewClient(creds, pki.Member), Self: m.node.identity, Membership: m.node.membership}
 	m.node.self.Store(&c.Identity)
+	if err := m.node.standby.open(c.Volume); err != nil {
+		return nil, err
+	}
 	m.node.limiter = liveintake.NewLimiter(c.Limits)
 	return m, m.trustClients(c.ClientCA)
 }

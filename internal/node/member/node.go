@@ -44,6 +44,7 @@ type node struct {
 	orphans   orphans.Leases
 	bound     leases.Bound
 	copy      relay.Copy
+	standby   standbyWatch
 	alarmAges alarmAges
 	limiter   *liveintake.Limiter
 	// voter stays false until the server is set, so the gate asks nothing else before then.
@@ -85,6 +86,7 @@ func (n *node) View() gate.View {
 	if v.Voter || v.Rejoined {
 		v.Leader, v.Barred, v.Frozen = n.HasLeader(), n.Barred(), n.port.frozen()
 	}
+	v.Standby = n.standby.load()
 	v.Generation = n.identity().Generation() // after Frozen: a thaw comes after the change
 	v.Now = api.Now()                        // last, so that no wait comes between it and its use
 	return v

@@ -73,6 +73,7 @@ func (m *member) servePeers(ctx context.Context, l net.Listener) error {
 	askOutOfDisk.Handle(mux, m.answerOutOfDisk)
 	ping.Handle(mux, m.answerPing)
 	challenge.Handle(mux, m.answerChallenge)
+	borrowTime.Handle(mux, m.lendTime)
 	askSwept.Handle(mux, m.giveSwept)
 	askMark.Handle(mux, m.giveMark)
 	defragmentPeer.Handle(mux, m.defragmentForPeer)

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"requorum/internal/core/diskshare"
 	"requorum/internal/core/fleet"
 	"requorum/internal/core/room"
+	"requorum/internal/core/standby"
 	"requorum/internal/durable/budget"
 	"requorum/internal/node/etcdhooks"
 	"requorum/internal/node/pace"
@@ -37,11 +39,15 @@ func (m *member) currentExport(ctx context.Context, id fleet.Identity) (backend.
 	if err := m.expectBooted(id); err != nil {
 		return nil, err
 	}
-	if err := m.gate.Enter(ctx); err != nil {
+	enter, leave := m.gate.Enter, m.gate.Leave
+	if errors.Is(m.gate.Shut(), standby.ErrReplaced) { // it is shut for good, and its last writes are still wanted
+		enter, leave = m.node.Barrier, m.node.Barrier
+	}
+	if err := enter(ctx); err != nil {
 		return nil, fleet.Refuse(fleet.Busy, "%v", err)
 	}
 	snapshot := m.export()
-	if err := m.gate.Leave(ctx); err != nil {
+	if err := leave(ctx); err != nil {
 		_ = snapshot.Close() // it only read
 		return nil, fleet.Refuse(fleet.Busy, "%v", err)
 	}

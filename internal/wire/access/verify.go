@@ -48,7 +48,7 @@ type Verification struct {
 	Members  int            `json:"members"`
 	Revision fleet.Revision `json:"revision"`
 	Problem  string         `json:"problem,omitempty"`
-	// Follows is set for an adoption's copy. It is not written to, since it would pass the write to the old cluster.
+	// Follows is set for an adoption's copy, and a standby. Neither takes a write of its own.
 	Follows bool `json:"follows,omitempty"`
 	// NoGateway is set if the only failure is that its stable address can't be reached from here. Its members passed at their own.
 	NoGateway bool `json:"noGateway,omitempty"`
@@ -102,8 +102,13 @@ func (c *Client) Verify(ctx context.Context, name fleet.ClusterName) (Verificati
 	return v, ctx.Err()
 }
 
-// follows reports whether a cluster is still the copy of one that is being adopted.
+// follows reports whether a cluster is still the copy of one that is being adopted, or is a standby.
 func (c *Client) follows(ctx context.Context, record fleet.Cluster) (bool, error) {
+	if record.Spec.Seed != nil {
+		if rows, err := Read(ctx, c, api.GetSummaries, []fleet.ClusterName{record.Spec.Name}); err != nil || len(rows) > 0 && rows[0].Standby != nil {
+			return true, err
+		}
+	}
 	all, err := Read(ctx, c, api.ListAdoptions, []fleet.ClusterName{record.Spec.Name})
 	if fleet.ReasonOf(err) == fleet.NotFound {
 		return false, nil

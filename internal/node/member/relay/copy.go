@@ -57,6 +57,8 @@ type Copy struct {
 
 	// relay is set while the cluster is the copy of another.
 	relay atomic.Pointer[oldetcd.Relay]
+	// standby is set if that other is in another fleet, and no call is passed on.
+	standby atomic.Bool
 	// feeding is held while a fed request is checked and proposed.
 	feeding sync.Mutex
 	// cutOver is when this process saw its cluster stop following another, if it did.
@@ -71,7 +73,8 @@ var errFollowing = errors.New("requorum: this cluster is the copy of another unt
 
 // Learn reads a database that has just been opened, or has just been fed its last request.
 func (c *Copy) Learn(be backend.Backend) {
-	if etcddb.Follows(be, c.Identity.UID) {
+	if note := etcddb.Following(be); note != nil && note.Of == c.Identity.UID {
+		c.standby.Store(note.Standby)
 		c.relay.CompareAndSwap(nil, oldetcd.NewRelay())
 		return
 	}

@@ -32,7 +32,7 @@ func (c *Copy) askCopy(_ context.Context, id fleet.Identity) (word api.CopyWord,
 	} else if c.mayBeEmpty() {
 		return word, fleet.Refuse(fleet.Behind, "%s has yet to get its cluster's data", c.Identity.Volume)
 	}
-	if relay := c.relay.Load(); relay != nil {
+	if relay := c.relay.Load(); relay != nil && !c.standby.Load() {
 		source, old, _ := relay.Source()
 		return api.CopyWord{Follows: true, Source: source, OldID: old, Dismissed: ReadDismissed(c.Volume)}, nil
 	}

@@ -23,7 +23,7 @@ import (
 // AwaitsOldCluster reports whether the member has yet to be told where to pass its calls.
 func (c *Copy) AwaitsOldCluster() bool {
 	relay := c.relay.Load()
-	if relay == nil {
+	if relay == nil || c.standby.Load() {
 		return false
 	}
 	_, _, pointed := relay.Source()
@@ -63,6 +63,9 @@ func (c *Copy) Unary(next grpc.UnaryServerInterceptor) grpc.UnaryServerIntercept
 		}
 		if !c.Following() || c.concernsMembers(ctx, req) {
 			return next(ctx, req, info, handler)
+		}
+		if c.standby.Load() {
+			return c.refuseAsStandby(ctx, req, func() (any, error) { return next(ctx, req, info, handler) })
 		}
 		if err := fatal.Request(req); err != nil {
 			return nil, err
@@ -109,6 +112,9 @@ func (c *Copy) Stream(pass Passer, next grpc.StreamServerInterceptor) grpc.Strea
 				return err
 			}
 		}
+		if c.standby.Load() && c.Following() {
+			return errStandby
+		}
 		if relay := c.relayFor(ctx, watching); relay != nil {
 			if err := pass(relay, s, info.FullMethod); !errors.Is(err, oldetcd.ErrOpened) {
 				return err
@@ -128,4 +134,17 @@ var errOldLogin = status.Error(codes.Unavailable, "requorum: the cluster has bee
 func (c *Copy) mayHaveOldLogin(ctx context.Context) bool {
 	at := c.cutOver.Load()
 	return at != nil && time.Since(*at) <= logins.TokenIdle && c.Etcd.AuthStore().IsAuthEnabled() && c.Logins.HasForeignToken(ctx)
+}
+
+var errStandby = status.Error(codes.FailedPrecondition, "requorum: this cluster is a standby, and serves no client until it is promoted")
+
+// refuseAsStandby first makes sure that the member has heard of any promotion. It answers a read that asks for the copy, as `verify` does.
+func (c *Copy) refuseAsStandby(ctx context.Context, req any, answer func() (any, error)) (any, error) {
+	_, reads := req.(*pb.RangeRequest)
+	if err := c.catchUpFor(ctx, livegate.Changes(req)); err != nil {
+		return nil, err
+	} else if c.relayFor(ctx, reads) != nil {
+		return nil, errStandby
+	}
+	return answer()
 }

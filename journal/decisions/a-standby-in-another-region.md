@@ -65,9 +65,9 @@ With a step of 5 s, the eighth was not caught: the wait of 12 s was rounded up t
 
 ## What was not met
 
-- **The promotion takes longer for a larger database.** It is an ordinary override from the leader's volume, which copies the file, boots, and copies it to a second voter. Opening in place would need an entry of the log that moves the revision by 10⁹ and begins the wait for leases. The archive, the rebuild and `salvage` all take a new history for a new generation, so that was too much to change safely. With a database of under 1 MB, a promotion took 13.9 s, of which 12 s is the wait. No larger one was timed, and neither were 100 at once.
+- **The promotion takes longer for a larger database.** It is an ordinary override from the leader's volume, which copies the file, boots, and copies it to a second voter. Opening in place would need an entry of the log that moves the revision by 10⁹ and begins the wait for leases. The archive, the rebuild and `salvage` all take a new history for a new generation, so that was too much to change safely. With a database of under 1 MB, two promotions took 13.9 and 13.3 s, of which 12 s is the wait. Seven at once, one of them with 200 MiB of values, took 15.8 s. Each was one run on a busy host with eight cores. No larger database was timed, and neither were 100 at once. In that last run, the slowest of four writes took 7.8 s to show in the standby.
 - **A standby has its source's size, and not two members.** The planner and its simulation know only three and five, and two would have saved no copy, for the reason above.
 - **Each standby lists the source's store about 1.5 times a second.** That is far more than the source's own uploads cost. One listing for a whole fleet would need an index that the archive does not have.
 - **A move with no loss** was not begun.
 
-**Tests.** `core/standby`; `member` `TestASourceThatWasDownServesOnlyOnAFreshAnswer` and `TestASourceThatWasPausedAsksBeforeItServes`; `etcddb` `TestAStandbyTakesNothingWhileAnAlarmIsUp`; `acceptance` `TestAStandbyClusterReplacesASourceThatIsLostAndReturns`. All use simulated fleets and stores in directories. None has used S3, Azure, real hosts or Kubernetes.
+**Tests.** `core/standby`; `member` `TestASourceThatWasDownServesOnlyOnAFreshAnswer` and `TestASourceThatWasPausedAsksBeforeItServes`; `etcddb` `TestAStandbyTakesNothingWhileAnAlarmIsUp`; `acceptance` `TestAStandbyClusterReplacesASourceThatIsLostAndReturns`. All use simulated fleets and stores in directories. None has used S3, Azure, real hosts or Kubernetes. These were each run once, and have no lasting test: encrypted stores, auth, a source over its quota, an override of the source, a rebuild of either ledger, a source that still runs, `forget`, `expect`, `remove`, and a standby in the opposite direction. No store has yet refused the request, so the hint that names `expect` has not been seen.

@@ -49,9 +49,9 @@ var sections = []struct {
 }{
 	{"Start here:", []string{"demo", "up", "down", "env"}},
 	{"Run a fleet on your own hosts:", []string{"init", "token", "join", "serve", "stop-members", "machines", "operators", "exercise"}},
-	{"See what is happening:", []string{"status", "list", "explain", "plan", "console", "whatif"}},
+	{"See what is happening:", []string{"status", "list", "top", "explain", "plan", "console", "whatif"}},
 	{"Act in an incident:", []string{"override", "diff", "keep", "prioritize", "pause", "resume", "ledger"}},
-	{"Check afterwards:", []string{"verify", "report", "events", "audit", "overrides", "salvage"}},
+	{"Check afterwards:", []string{"verify", "report", "usage", "events", "audit", "overrides", "salvage"}},
 	{"Change the fleet:", []string{"apply", "export", "adopt", "standby", "import", "backup", "backups", "restore", "delete", "erase", "store", "upgrade", "rollout", "replace", "maintenance", "drain", "undrain", "credentials", "revoke", "authority"}},
 	{"Any stopped etcd, with no fleet:", []string{"inspect", "rescue", "unseal"}},
 	{"Break a local fleet:", []string{"sim", "drill"}},

@@ -22,13 +22,16 @@ import (
 const (
 	// lapBytes takes a cloud disk 30 ms. It is also more than a voter that keeps up lacks of its leader's log.
 	lapBytes = 4 << 20
+	// Even part of a lap holds a recovery up by 10 to 25 ms for each MiB. So the log is also archived once the store lacks
+	// strideBytes of it, but only every strideEvery, since each time costs a request and an object.
+	strideBytes, strideEvery = lapBytes / 4, time.Second
 	// The archive's end travels only for tellFor after a lap, so that a quiet cluster pays nothing for it.
 	tellFor = 2 * time.Second
 )
 
 // laps follows a member's log by its bytes.
 type laps struct {
-	// ended is signalled at the end of each, and told counts those that the member's state shows.
+	// ended is signalled at the end of each, and of each stride, and told counts those that the member's state shows.
 	ended chan struct{}
 	told  atomic.Int64
 
@@ -37,6 +40,10 @@ type laps struct {
 	bytes  int64
 	ends   [2]fleet.Position
 	lapped time.Time
+	// due is the entry at which that was last signalled, and dueAt is when. sinceDue counts the bytes after it, or after the archive last grew.
+	due      fleet.Index
+	dueAt    time.Time
+	sinceDue int64
 	// archived is the last entry that the archive was known to have in the generation archivedIn.
 	archived   fleet.Index
 	archivedIn fleet.Generation
@@ -62,9 +69,15 @@ func (l *laps) saved(entries []*raftpb.Entry) {
 	defer l.mu.Unlock()
 	for _, e := range entries {
 		l.lead.Saved(int64(len(e.GetData())))
-		if l.bytes += int64(len(e.GetData())); l.bytes >= lapBytes {
+		size := int64(len(e.GetData()))
+		l.bytes, l.sinceDue = l.bytes+size, l.sinceDue+size
+		lapped := l.bytes >= lapBytes
+		if lapped {
 			l.bytes, l.ends = 0, [2]fleet.Position{l.ends[1], position(e.GetTerm(), e.GetIndex())}
 			l.lapped = time.Now()
+		}
+		if lapped || l.sinceDue >= strideBytes && time.Since(l.dueAt) >= strideEvery {
+			l.due, l.dueAt, l.sinceDue = fleet.Index(e.GetIndex()), time.Now(), 0
 			l.lead.Mark(l.ends[1].Index)
 			pace.Signal(l.ended)
 		}
@@ -75,7 +88,7 @@ func (l *laps) hearArchived(in fleet.Generation, through fleet.Index) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if in > l.archivedIn || in == l.archivedIn && through > l.archived {
-		l.archived, l.archivedIn = through, in
+		l.archived, l.archivedIn, l.sinceDue = through, in, 0
 		l.lead.Archived(through, time.Since(l.opened))
 		if l.stepped != nil {
 			close(l.stepped)
@@ -173,7 +186,7 @@ func (m *member) announceLaps(ctx context.Context) {
 			return
 		}
 		laps.mu.Lock()
-		end := laps.ends[1].Index
+		end := laps.due
 		laps.mu.Unlock()
 		if len(m.log.Load().set.Status()) > 0 {
 			laps.noteMirrored()

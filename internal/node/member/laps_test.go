@@ -74,3 +74,26 @@ func TestALeaderHoldsLargeWritesForTheArchiveOnlyIfSomeMemberHasAMirror(t *testi
 		})
 	}
 }
+
+func TestABusyLogIsArchivedForEachMebibyteButOnlyOnceASecond(t *testing.T) {
+	const entries, size = 1000, 10 << 10
+	for every, want := range map[time.Duration]int{time.Millisecond: 3, 20 * time.Millisecond: 9, time.Second: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			l, rounds := laps{ended: make(chan struct{}, 1)}, 0
+			for i, last := uint64(1), time.Now(); i <= entries; i++ {
+				time.Sleep(every)
+				l.saved([]*raftpb.Entry{{Index: new(i), Data: make([]byte, size)}})
+				if len(l.ended) > 0 {
+					<-l.ended
+					rounds++
+					require.EqualValues(t, i, l.due)
+				} else if time.Since(last) < 7*time.Second { // the agent's own period
+					continue
+				}
+				last = time.Now()
+				l.hearArchived(1, fleet.Index(i))
+			}
+			require.Equal(t, want, rounds, "with an entry every %s, of which two rounds end laps", every)
+		})
+	}
+}

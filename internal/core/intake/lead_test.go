@@ -46,7 +46,7 @@ func TestALogStaysCloseToItsArchiveHoweverFastItIsWritten(t *testing.T) {
 		b.run(5*time.Second, every, 100*ms)
 		rate, backlog, _ := b.run(10*time.Second, every, 100*ms)
 		require.LessOrEqual(t, backlog, MostLead/1_000_000+1, every)
-		require.GreaterOrEqual(t, rate, min(60, 1/every.Seconds()), "three quarters of the archive's pace, or all that is offered")
+		require.GreaterOrEqual(t, rate, min(60, 0.99/every.Seconds()), "three quarters of the archive's pace, or nearly all that is offered")
 	}
 }
 

@@ -98,6 +98,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [What broke at 2 and 8 GB](decisions/real-sizes.md). The first databases of 2 and 8 GB.
 - [Aged databases on many hosts](decisions/aged-databases-on-many-hosts.md). Three runs with cold files and little memory, and what held the copies back.
 - [A quarter of the fleet, after the work on starved hosts](decisions/a-quarter-on-starved-hosts.md). Whether needless recoveries and moving mirrors are gone.
+- [The tail on starved hosts](decisions/no-voter-to-spare.md). Which machines a write waits for after a recovery, and what made a standby late.
 - [The storm at real sizes, and the full fleet](decisions/the-real-sizes.md). `storm-real` and `harborline`, every run.
 - [Where the time goes in release 0.1](decisions/where-the-time-goes-in-0.1.md). The full fleet and real sizes, phase by phase, beside the hardware's limit.
 - [Where the time goes with wills](decisions/where-the-time-goes-with-wills.md). A run of the full fleet on starved VMs that was not valid, its phases, and what stands in the way.

@@ -66,6 +66,10 @@ handshakes after a failure, and this design does not. It would need each of thos
 gRPC's own server and client were the first plan for the gateway. They read each message whole, so one tenant's range of 2 GB could end the gateway for all. With `net/http` a message's length
 is known before its body, and one that does not fit is passed on as it comes.
 
+`net/http` credits a cancelled request's unread body to the connection twice if the handler goes on to read it, and panics when the window overflows. The fear was that one client could end the gateway so.
+A raw client that cancelled requests of 60 kB reached the panic after 36,064. But `net/http` recovers from it, so only that client's connection was closed, and another's watch went on. The gateway now reads
+nothing of a request that has been cancelled. After 80,000 such requests the window was 10 MB too large, which is what a race with the cancellation leaves.
+
 ## What it still fails, and why
 
 The aim was no failed request. The two that failed above, and all five in the first run of the fleet test, were compare-and-swaps whose comparison failed at the next member.

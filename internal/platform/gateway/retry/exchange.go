@@ -37,6 +37,7 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		r.Header.Del(own)
 	}
 	w.Header()["Date"], w.Header()["Content-Length"] = nil, nil // or else net/http adds them
+	r.Body = liveBody{r.Body, r.Context()}
 	x := &exchange{session: s, w: w, r: r, began: time.Now()}
 	if !s.Charge(callBytes) {
 		x.finish(unavailable(proxied.NotSent)) // etcd's clients try any call again after that
@@ -51,6 +52,20 @@ func (s *session) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	default:
 		x.call()
 	}
+}
+
+// liveBody reads nothing more of a request that has been cancelled. net/http would credit those bytes to the connection's
+// window a second time, and close the connection once that had added up to 2 GiB.
+type liveBody struct {
+	io.ReadCloser
+	request context.Context
+}
+
+func (b liveBody) Read(p []byte) (int, error) {
+	if err := b.request.Err(); err != nil {
+		return 0, err
+	}
+	return b.ReadCloser.Read(p)
 }
 
 // request returns the call as it is sent to one member.

@@ -188,7 +188,7 @@ func (d *Drill) awaitHealthy(ctx context.Context) error {
 			}
 			c.initial, c.before, c.viewed, c.wholeSince = c.view.Generation, c.view.Generation, 0, 0
 		}
-		if due := mirrors.stillDue(d.clusters); len(due) > 0 {
+		if due := mirrors.stillDue(d.clusters, d.options.Shards); len(due) > 0 {
 			return fmt.Errorf("%s lacks its mirrors before any fault", due[0].spec.Name)
 		}
 		return nil
@@ -281,7 +281,7 @@ func (d *Drill) survey(mirrors mirrorWait) (short []error) {
 	if len(short) > 0 {
 		return short
 	}
-	for _, c := range mirrors.stillDue(d.clusters) {
+	for _, c := range mirrors.stillDue(d.clusters, d.options.Shards) {
 		if c.group.Outcome != Degraded && c.view.State != message.Blocked {
 			short = append(short, c.lacksMirrors())
 		}

@@ -211,15 +211,24 @@ func absentMachines(view api.Overview) (all []api.Absence) {
 
 // cause says only what is seen: a silent machine may be dead, paused or cut off.
 func cause(s api.Status) string {
+	// only is the cause for which all the clusters that are down are blocked, if they share one and every machine answers.
+	var only fleet.Reason
+	if s.SilentMachines == 0 && len(s.Blocked) == 1 && s.Counts.Blocked == s.Counts.Down() {
+		only = s.Blocked[0].Cause
+	}
 	switch {
 	case s.SilentMachines == 0 && s.Counts.Disputed > 0 && s.Counts.Disputed == s.Counts.Down():
 		return "copies of the same data differ"
-	case s.SilentMachines == 0 && len(s.Blocked) == 1 && s.Blocked[0].Cause == fleet.OnlyInStore && s.Counts.Blocked == s.Counts.Down():
+	case only == fleet.OnlyInStore:
 		return "clusters that another fleet left in the backup store wait to be restored"
-	case s.SilentMachines == 0 && len(s.Blocked) == 1 && (s.Blocked[0].Cause == fleet.Behind || s.Blocked[0].Cause == fleet.Condemned) && s.Counts.Blocked == s.Counts.Down():
+	case only == fleet.Behind || only == fleet.Condemned:
 		return "the backup store shows writes or deletions that this fleet lacks"
-	case s.SilentMachines == 0 && len(s.Blocked) == 1 && s.Blocked[0].Cause == fleet.StoreAway && s.Counts.Blocked == s.Counts.Down():
+	case only == fleet.StoreAway:
 		return "the rebuilt ledger waits for the backup store"
+	case only == fleet.StandbyPromoted.Cause():
+		return "standbys in another fleet have taken these clusters' place"
+	case only == fleet.StandbyFollows.Cause():
+		return "these clusters wait to hear whether their standbys were promoted"
 	case s.SilentMachines == 0 && len(s.Unwell) > 0:
 		return fmt.Sprintf("%s is %s", s.Unwell[0].Place, s.Unwell[0].Health)
 	case s.SilentMachines == 0:

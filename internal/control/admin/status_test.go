@@ -240,3 +240,10 @@ func TestTimeLeftLeavesOutPausedClusters(t *testing.T) {
 	incident := summarize(view, []fleet.Cluster{paused}, fleet.Settings{}, p, now).Incident
 	require.Zero(t, incident.WritableIn+incident.FullSizeIn)
 }
+
+func TestTheCauseNamesAStandbyThatKeepsItsSourceShut(t *testing.T) {
+	for fate, want := range map[fleet.StandbyFate]string{fleet.StandbyPromoted: "have taken", fleet.StandbyFollows: "wait to hear"} {
+		s := api.Status{Counts: api.Counts{Clusters: 1, Blocked: 1}, Blocked: []api.BlockedGroup{{Cause: fate.Cause()}}}
+		require.Contains(t, cause(s), want)
+	}
+}

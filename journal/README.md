@@ -254,6 +254,8 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Giving the contenders their best case](decisions/fair-contenders.md). What the alternatives are given.
 - [The product shows where its time goes](decisions/timelines.md). Timelines, and the drill's table for the storm.
 - [Earlier runs](decisions/earlier-runs.md). Figures of older commits.
+- [Figures on the way to 0.2](decisions/figures-on-the-way-to-0.2.md). The runs between release 0.1 and 0.2, in detail.
+- [The targets of 0.2](decisions/the-targets-of-0.2.md). Each target beside its latest figure.
 - [Tests that were eased before the release](decisions/eased-tests.md). Tests that had been weakened, and their repair.
 - [What intermittent failures were hiding](decisions/intermittent-failures.md). What flaky tests were hiding.
 - [A faster CI](decisions/a-faster-ci.md). From 38 minutes to 15.

@@ -1,0 +1,80 @@
+# The targets of 0.2
+
+Each target of this release stands beside its latest figure. [Performance](../../docs/reference/performance.md) has the methods of the current figures, and [the earlier runs](figures-on-the-way-to-0.2.md) have those of the rest. A figure is of the commit that those pages name, which is often not the release's last.
+
+## The main job
+
+| target | latest figure | verdict |
+| --- | --- | --- |
+| `harborline`, first outage: p99 0.4 s | A quarter of the fleet: 0.74 s where quorum was lost, and 0.51 s where it was kept | missed |
+| The same with later waits: p99 0.6 s, and none over 2 s | A quarter of the fleet: 2.1 s, and at most 3.0 s | missed |
+| `harborline` with `suspectAfter: 60ms`: 0.25 s | Not measured. On a small fleet it gains about 40 ms | not measured |
+| `storm`: p99 0.3 s | 0.31 and 0.51 s, and one run that jammed | missed |
+| `storm-zonal`: p99 0.3 s | 0.35, 0.32 and 0.41 s | missed |
+| `two-zones`: p99 0.3 s | 0.56, 0.67 and 0.36 s | missed |
+| From the verdict to the first write, for 1, 12 and 60 clusters: 15, 25 and 100 ms | Not measured for 1 and 12. For 60, the storm's p99 less the verdict's 0.15 s is over 150 ms | missed |
+| `tenfold` starts in a minute | Not started after 150 s | missed |
+| Its operators' part takes 1.5 times that of 4,000 clusters, and all is recorded in 10 s | Not measured | not measured |
+| Most operators die with the zone: 1 s | Not measured | not measured |
+
+## Large databases
+
+| target | latest figure | verdict |
+| --- | --- | --- |
+| A member starts in 3 s, and reads 100 MB | 0.5 s and 26 MB at 2 GB, and 2.2 s and 86 MB at 8 GB | met |
+| Reads after a start are at most twice as slow | Not measured | not measured |
+| The first write after a power cut: 15 s | 6.6, 7.9 and 2.7 s | met |
+| The same with 17 members on a disk: 30 s | Not measured | not measured |
+| A compaction makes two reads for each deleted row | 1.8 for 36,000 rows, and 2.5 for fewer | missed for few rows |
+| A put's p99 meanwhile: 50 ms | 28 to 111 ms | missed |
+| A comparison of copies reads no row | It [compares checksums](comparing-by-checksums.md) | met by design |
+| A member's own memory at 2 GB: 100 MB | 35 to 57 MB after a start, and up to 546 MB in a fleet's repair | missed in a repair |
+| Its CPU with 2 million keys: 3 millicores more than with none | 0.6 more, in one run | met |
+| A copy of an aged database: 100 MB/s | 112 for the database alone, and 70 to 77 in a fleet | missed in a fleet |
+| A lone voter's second database: about 28 s at 2 GB | 42, 48 and 164 s | missed |
+| Full size after a zone's loss: 121 s | 251, 562 and 246 s | missed |
+| Standing work takes under 40% of a disk | Checked only against a modelled disk | not measured |
+| `harborline` uses 240 cores | Not measured. Release 0.1 used 295 | not measured |
+
+## Under pressure
+
+| target | latest figure | verdict |
+| --- | --- | --- |
+| A zone dies under 6,000 clients: no recovery, and no lease lost | None of either | met |
+| Clients that stayed connected wait under 0.5 s | 0.5 to 2.3 s, for a client that has to return too | missed |
+| A zone dies at 60% of the capacity: 90% of the writes are acknowledged throughout | 66 to 92% in the worst 5 s | missed |
+| Four times the capacity is offered: 80% of the peak | 6,300 and 7,300 a second where the clients kept up, and as few as 700 where they did not | met in part |
+| A burst with retries: normal within 2 s | 2 to 15 s | missed |
+| 1,000 puts of 1 MB at once: bounded memory | 0.6 to 0.8 GB | met |
+| A neighbour floods puts of 1 MB: quiet tenants' p99 30 ms | 18 and 19 ms | met |
+| That neighbour loses its quorum: 0.5 s | 0.6 and 0.7 s | missed |
+| Ranges and watches on a busy cluster: stock etcd's rate | Ranges 380 against 440 a second, and events 0.86 and 1.2 million against 1.0 | missed |
+| A zone pauses again and again: no client waits much longer than a pause | 0.26 s longer for the first pause, and at most 0.13 s for the next nine | met |
+| `storm-crowd`: twice `storm`'s time | 0.92 s against 0.67 s, in one shortened run | met in one run |
+
+## Single failures
+
+| target | latest figure | verdict |
+| --- | --- | --- |
+| A slow machine: writes take twice the usual time within 1 s, and none fails | 3.0 to 4.6 ms against 3 to 4, and none failed | met |
+| A slow machine: no wait over 0.3 s | Up to 0.23 s for a starved one, and 0.77 s for a slow disk | missed for a disk |
+| A leader's or a keeper's machine dies: 0.3 s | 0.19 to 0.25 s | met |
+| A process hangs: 0.3 s | 0.40 to 0.43 s | missed |
+| Two thirds of a zone die: 0.35 s | 0.29 to 0.36 s | met in two runs of three |
+| A zone dies over 5 s: 0.35 s | 0.37 to 0.44 s | missed |
+| A leader's disk hangs: 0.3 s | 0.24 to 0.25 s | met |
+| A lone voter's machine dies: 3 s | 2.6 to 3.4 s | met in one run of three |
+| A gateway crashes: 0.1 s | 0.05 s for its minder, and 0.14 and 0.20 s for its carrier | missed |
+| A gateway hangs: 0.5 s | 0.46 s, in one run | met in one run |
+| No request fails in `storm` with `gateway: retry` | Not measured | not measured |
+
+## Against stock etcd
+
+These targets are older than this release.
+
+| target | latest figure | verdict |
+| --- | --- | --- |
+| A lone put takes 0.85 of stock etcd's time | 1.03 to 1.07 | missed |
+| A lone get takes 0.6 of it | 1.09 to 1.11 | missed |
+| Half of its CPU under load, and a third when idle | 0.54 to 0.61, and 0.58 to 0.62 | missed |
+| No call is slower than in release 0.1 | Small lone calls are unchanged. A put of 1 MB takes about 3 ms longer, and a busy spread cluster takes 15 to 35% more CPU for a call | missed |

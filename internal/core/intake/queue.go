@@ -3,7 +3,7 @@
 // A member that begins every call at once finishes none of them in time once it is offered too many. So a call first
 // waits in a Queue, with its request unread, and only as many are under way as the member can answer promptly (width.go).
 // Clients take turns, so that one that floods its cluster delays mostly itself. Waiting alone refuses nothing. A call is
-// refused only when callers are already giving up and this one would too (spell.go), or when the queue's memory is spent.
+// refused only when its caller would give up before its answer (spell.go), or when the queue's memory is spent.
 //
 // The package is told the time, as a duration since any fixed moment. Package liveintake runs it in a member.
 package intake
@@ -147,7 +147,7 @@ func (q *Queue) Refuses(c *Call, now time.Duration) Verdict {
 	ahead := min(q.waiting, (c.Client.waiting+1)*q.clients)
 	switch {
 	case q.spell.tooLong(ahead, c, q.width.typical):
-		q.spell.troubled = now
+		q.spell.refuse(c, now)
 		q.gauge.Missed(0, now)
 		return Late
 	case q.overfull(q.waiting+1) && q.hasItsShare(c.Client):

@@ -207,6 +207,28 @@ func TestABurstWithRetriesIsOverSoonAfterItsLastRetries(t *testing.T) {
 	assert.Less(t, slices.Max(m.waits), 100*ms)
 }
 
+func TestAnOverloadIsFoundBeforeAnyCallerGivesUp(t *testing.T) {
+	for _, times := range []int{2, 3, 4} {
+		m, client := newModel(750, 5*ms), new(Client)
+		m.run(3*time.Second, at(times*750, func() { m.offer(client, time.Second) }))
+		assert.Zero(t, m.ends["timed out"], "%d times the capacity: %v", times, m.ends)
+		assert.Greater(t, m.ends["answered"], 3*750*95/100)
+	}
+}
+
+func TestAnImpatientClientHasNobodyElseRefused(t *testing.T) {
+	m, client, idle, ends := newModel(1000, 5*ms), new(Client), 800, map[string]int{}
+	writers := func() {
+		for range idle {
+			idle--
+			m.offer(client, time.Second, func(r *request) { r.then = func(end string) { idle++; ends[end]++ } })
+		}
+	}
+	m.run(2*time.Second, writers)
+	m.run(5*time.Second, func() { writers(); m.offer(client, 10*ms) })
+	assert.Len(t, ends, 1, ends)
+}
+
 func TestWorkThatFitsIsNeverRefused(t *testing.T) {
 	t.Run("a burst that takes most of its time-out", func(t *testing.T) {
 		m, client := newModel(3000, 5*ms), new(Client)

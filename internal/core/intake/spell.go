@@ -51,10 +51,22 @@ func (s *spell) answer(now time.Duration) {
 	}
 }
 
-func (s *spell) miss(c *Call, now time.Duration) {
+// refuse counts a call that is refused at once like one that was abandoned, since it would have been. One with very little
+// patience does not count, or a client that repeats it quickly would have others refused whose work fits.
+func (s *spell) refuse(c *Call, now time.Duration) {
+	if s.troubled = now; c.Timeout >= shortestGuess {
+		s.countMiss(now)
+	}
+}
+
+func (s *spell) countMiss(now time.Duration) {
 	s.misses++
-	s.troubled = now
 	s.overloaded = s.overloaded || now-s.since >= period && s.failing()
+}
+
+func (s *spell) miss(c *Call, now time.Duration) {
+	s.troubled = now
+	s.countMiss(now)
 	if c.Unstated {
 		s.left++
 		s.leftAfter += now - c.arrived
@@ -74,12 +86,12 @@ func (s *spell) timeout(c *Call) time.Duration {
 	return c.Timeout
 }
 
-// tooLong reports whether a call with so many ahead of it would wait for more than a quarter of the time that it can spare. A longer
-// queue would answer no more calls, and its backlog would outlast the overload. It
-// goes by the best of the last periods, so that a stall is not taken for the member's pace.
+// tooLong reports whether a call with so many ahead of it would wait for longer than its caller does. In an overload the bound is a
+// quarter of the time that it can spare, since a longer queue would answer no more calls, and its backlog would outlast the overload.
+// It goes by the best of the last periods, so that a stall is not taken for the member's pace.
 func (s *spell) tooLong(ahead int, c *Call, typical time.Duration) bool {
 	wait, timeout := time.Duration(ahead)*slices.Min(s.gaps[:]), s.timeout(c)
-	return wait > LongestWait || timeout > 0 && wait > (timeout-typical)/4
+	return wait > LongestWait || c.Timeout > 0 && wait > c.Timeout || timeout > 0 && wait > (timeout-typical)/4
 }
 
 // tooLate reports whether a call whose turn has come has waited far longer than tooLong allows, and so may well be abandoned.

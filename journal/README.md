@@ -98,6 +98,8 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [What broke at 2 and 8 GB](decisions/real-sizes.md). The first databases of 2 and 8 GB.
 - [Aged databases on many hosts](decisions/aged-databases-on-many-hosts.md). Three runs with cold files and little memory, and what held the copies back.
 - [A quarter of the fleet, after the work on starved hosts](decisions/a-quarter-on-starved-hosts.md). Whether needless recoveries and moving mirrors are gone.
+- [The whole fleet, with wills](decisions/the-whole-fleet-with-wills.md). The first valid run of 4,000 clusters with wills, phase by phase, and what stands in the way of each target.
+- [Where the fleet breaks](decisions/where-the-fleet-breaks.md). Whom the later waits are for, starved hosts that passed for a sick network, and six times the traffic.
 - [The tail on starved hosts](decisions/no-voter-to-spare.md). Which machines a write waits for after a recovery, and what made a standby late.
 - [The storm at real sizes, and the full fleet](decisions/the-real-sizes.md). `storm-real` and `harborline`, every run.
 - [Where the time goes in release 0.1](decisions/where-the-time-goes-in-0.1.md). The full fleet and real sizes, phase by phase, beside the hardware's limit.

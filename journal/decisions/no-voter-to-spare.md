@@ -9,7 +9,7 @@ A write waits for every machine that it can't do without. A recovered cluster ha
 We had inferred that the waits were those of clusters with no voter to spare. An eighth of the fleet then ran with marks on every slow call, with all of the changes below but those to followers and backlogs. Its median host lost 24% of its CPU, and the run was not valid.
 
 - Of the time that clusters which had lost their quorum waited, 83% came when they had a voter to spare again, and 78% was of calls at a follower.
-- The guess held for the clusters that kept their quorum. In the first 34 s, 80% of their waiting was with no voter to spare, and half was for a mirror.
+- The guess held for the clusters that kept their quorum. In the first 34 s, 80% of their waiting was with no voter to spare, and [about a quarter](where-the-fleet-breaks.md#the-later-waits) was for a mirror.
 - Only 4% of the waiting came in the first 20 s. It began when the repair put members and mirrors on the starved hosts. We did not separate the starts of members from the steady work that follows them.
 
 ## What was built

@@ -6,9 +6,9 @@ Each target of this release stands beside its latest figure. [Performance](../..
 
 | target | latest figure | verdict |
 | --- | --- | --- |
-| `harborline`, first outage: p99 0.4 s | A quarter of the fleet: 0.74 s where quorum was lost, and 0.51 s where it was kept | missed |
-| The same with later waits: p99 0.6 s, and none over 2 s | A quarter of the fleet: 2.1 s, and at most 3.0 s | missed |
-| `harborline` with `suspectAfter: 60ms`: 0.25 s | Not measured. On a small fleet it gains about 40 ms | not measured |
+| `harborline`, first outage: p99 0.4 s | 2.0 s where quorum was lost, and 0.87 s where it was kept. [What stands in the way](the-whole-fleet-with-wills.md#what-stands-in-the-way) | missed |
+| The same with later waits: p99 0.6 s, and none over 2 s | 2.5 s, and at most 22 s. Where quorum was kept, 4.5 s and at most 86 s | missed |
+| `harborline` with `suspectAfter: 60ms`: 0.25 s | Not measured for a zone. A rack's death took 0.72 s at the median, and brought three needless recoveries | not measured |
 | `storm`: p99 0.3 s | 0.31 and 0.51 s, and one run that jammed | missed |
 | `storm-zonal`: p99 0.3 s | 0.35, 0.32 and 0.41 s | missed |
 | `two-zones`: p99 0.3 s | 0.56, 0.67 and 0.36 s | missed |
@@ -34,7 +34,7 @@ Each target of this release stands beside its latest figure. [Performance](../..
 | A lone voter's second database: about 28 s at 2 GB | 42, 48 and 164 s | missed |
 | Full size after a zone's loss: 121 s | 251, 562 and 246 s | missed |
 | Standing work takes under 40% of a disk | Checked only against a modelled disk | not measured |
-| `harborline` uses 240 cores | Not measured. Release 0.1 used 295 | not measured |
+| `harborline` uses 240 cores | 341. Release 0.1 used 295, on calmer hosts | missed |
 
 ## Under pressure
 

@@ -68,3 +68,17 @@ Three changes were tried: a quarter as much shrinking for each abandoned call, a
 | **And one that has queued for two fifths of it is refused at its turn** | 1.0 | 0.8 | 1.0 | 1.7 |
 
 So the guess about the width was wrong, at least in the model: what a wider one begins, it also lets time out. The shorter queue was kept. It answers 1 to 8% fewer calls around a burst, since it sheds the backlog that the longer one worked off afterwards.
+
+## Finding an overload before anyone gives up
+
+The member refused nothing until callers timed out. At twice the capacity the queue holds one time-out's worth of work after 1 s, and the call that arrives then times out at 2 s. So the backlog grew for twice as long as it had to. A call is now also refused if its predicted wait is longer than its whole time-out, since that is not work that fits. The model had 750 calls a second, a burst of 3 s, and clients that try four times.
+
+| at twice and at four times the capacity | the most calls pending | timed out | answered |
+| --- | --- | --- | --- |
+| As it was | 1,510 and 3,034 | 105 and 87 | 4,030 and 4,060 |
+| Such a call is refused | 836 and 1,953 | 105 and 87 | 4,031 and 4,060 |
+| **And it counts as a caller that gave up** | 836 and 1,953 | 0 and 0 | 4,113 and 4,134 |
+
+After a burst of only 1.2 s, the last form answers 5% fewer calls, and is back to normal in 0.6 s against 1.2. A call with a time-out under 0.5 s does not count, or one impatient client could have others refused.
+
+Real fleets ran three times each way on a host that was too busy to settle it. In the calmest pair, writes were normal 3 s after the burst, against 4 s before. In the other four runs they were not normal after 5 s, with either build. **The clients' own process had stalled in those:** tries with a time-out of 1 s took over 2 s, and for up to 1.5 s no call ended at all. In an earlier run of the old build, the members' cores were 46 to 69% busy while the clients' were full. So on two cores this test measures its clients too, and a smaller backlog is the one help that a member can give them.

@@ -26,9 +26,9 @@ Each target of this release stands beside its latest figure. [Performance](../..
 | The first write after a power cut: 15 s | 6.6, 7.9 and 2.7 s | met |
 | The same with 17 members on a disk: 30 s | Not measured | not measured |
 | A compaction makes two reads for each deleted row | 1.8 for 36,000 rows, and 2.5 for fewer | missed for few rows |
-| A put's p99 meanwhile: 50 ms | 28 to 111 ms | missed |
+| A put's p99 meanwhile: 50 ms | 28 to 111 ms on an overloaded host, and 12 ms with a smaller file on a calmer one | met in one run |
 | A comparison of copies reads no row | It [compares checksums](comparing-by-checksums.md) | met by design |
-| A member's own memory at 2 GB: 100 MB | 35 to 57 MB after a start, and up to 546 MB in a fleet's repair | missed in a repair |
+| A member's own memory at 2 GB: 100 MB | 35 to 57 MB after a start, and 53 MB in a copy of 1 GB. A fleet's repair had 546 MB at 8 GB before [that was mended](what-held-large-copies-back.md#memory) | not measured again in a fleet |
 | Its CPU with 2 million keys: 3 millicores more than with none | 0.6 more, in one run | met |
 | A copy of an aged database: 100 MB/s | 112 for the database alone, and 70 to 77 in a fleet | missed in a fleet |
 | A lone voter's second database: about 28 s at 2 GB | 42, 48 and 164 s | missed |
@@ -47,7 +47,7 @@ Each target of this release stands beside its latest figure. [Performance](../..
 | A burst with retries: normal within 2 s | 2 to 15 s | missed |
 | 1,000 puts of 1 MB at once: bounded memory | 0.6 to 0.8 GB | met |
 | A neighbour floods puts of 1 MB: quiet tenants' p99 30 ms | 18 and 19 ms | met |
-| That neighbour loses its quorum: 0.5 s | 0.6 and 0.7 s | missed |
+| That neighbour loses its quorum: 0.5 s | 0.49, 0.29 and 0.25 s with no write. The slowest put took up to 1.04 s | met for the first write |
 | Ranges and watches on a busy cluster: stock etcd's rate | Ranges 380 against 440 a second, and events 0.86 and 1.2 million against 1.0 | missed |
 | A zone pauses again and again: no client waits much longer than a pause | 0.26 s longer for the first pause, and at most 0.13 s for the next nine | met |
 | `storm-crowd`: twice `storm`'s time | 0.92 s against 0.67 s, in one shortened run | met in one run |

@@ -111,7 +111,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Filling joiners before they join](decisions/filling-joiners.md). Who is copied first, and from where.
 - [A copy in one pass](decisions/a-copy-in-one-pass.md). Proving, indexing and passing on a database while it arrives.
 - [What held large copies back](decisions/what-held-large-copies-back.md). Reads that were added to writes, seats, a joiner's memory, and the size of a compaction's step.
-- [A log that stays near its archive](decisions/a-log-that-stays-near-its-archive.md). Why a bulk writer is held to its store's pace.
+- [A log that stays near its archive](decisions/a-log-that-stays-near-its-archive.md). Why a bulk writer is not held to its store's pace.
 - [One budget for a machine's disk](decisions/one-budget-for-a-disk.md). Shares for tenants and bulk work, and an archive that stays close in bytes.
 - [A key store of our own](decisions/a-key-store-of-our-own.md). An index on disk, so that a member starts without reading its database.
 - [A recovery that reads no row](decisions/a-recovery-that-reads-no-row.md). Why a volume with a damaged row still counts by its log.

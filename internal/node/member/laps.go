@@ -9,15 +9,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/intake"
 	"requorum/internal/node/pace"
 )
 
 // A recovery opens only once its new mirrors reach back to the old volumes and to the archive. What the operators and keepers
 // know of those is seconds old, which for a bulk writer is hundreds of megabytes. So a log that grows quickly is also
 // measured in laps. After each, the leader's agent archives it, and the leader tells its followers how far that has got.
-// The source of a recovery then knows that its new mirrors need only the last lap or two. In a cluster that has a mirror, the
-// leader also holds large writes back while the archive lags, so that this stays true however fast they come.
+// The source of a recovery then knows that its new mirrors need only the last lap or two.
 
 const (
 	// lapBytes takes a cloud disk 30 ms. It is also more than a voter that keeps up lacks of its leader's log.
@@ -47,20 +45,6 @@ type laps struct {
 	// archived is the last entry that the archive was known to have in the generation archivedIn.
 	archived   fleet.Index
 	archivedIn fleet.Generation
-	// mirrored is when this member, or a follower of it, last ended a lap with a mirror.
-	mirrored time.Time
-	lead     intake.Lead
-	// stepped, if set, is closed at the archive's next step.
-	stepped chan struct{}
-
-	// next is held by the large write that is next to enter the log.
-	next chan struct{}
-	// opened is where the lead's time counts from.
-	opened time.Time
-}
-
-func (l *laps) open() {
-	l.ended, l.next, l.opened = make(chan struct{}, 1), make(chan struct{}, 1), time.Now()
 }
 
 // saved is told of each save's entries.
@@ -68,7 +52,6 @@ func (l *laps) saved(entries []*raftpb.Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, e := range entries {
-		l.lead.Saved(int64(len(e.GetData())))
 		size := int64(len(e.GetData()))
 		l.bytes, l.sinceDue = l.bytes+size, l.sinceDue+size
 		lapped := l.bytes >= lapBytes
@@ -78,7 +61,6 @@ func (l *laps) saved(entries []*raftpb.Entry) {
 		}
 		if lapped || l.sinceDue >= strideBytes && time.Since(l.dueAt) >= strideEvery {
 			l.due, l.dueAt, l.sinceDue = fleet.Index(e.GetIndex()), time.Now(), 0
-			l.lead.Mark(l.ends[1].Index)
 			pace.Signal(l.ended)
 		}
 	}
@@ -89,61 +71,11 @@ func (l *laps) hearArchived(in fleet.Generation, through fleet.Index) {
 	defer l.mu.Unlock()
 	if in > l.archivedIn || in == l.archivedIn && through > l.archived {
 		l.archived, l.archivedIn, l.sinceDue = through, in, 0
-		l.lead.Archived(through, time.Since(l.opened))
-		if l.stepped != nil {
-			close(l.stepped)
-			l.stepped = nil
-		}
 	}
 }
 
-// admit holds a proposal at the leader while the archive lags. It fails only if ctx ends.
-func (l *laps) admit(ctx context.Context, data []byte) error {
-	if len(data) < intake.SmallWrite {
-		return nil
-	}
-	select {
-	case l.next <- struct{}{}:
-		defer func() { <-l.next }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	for {
-		wait, stepped := l.pass(int64(len(data)))
-		if wait == 0 {
-			return nil
-		}
-		select {
-		case <-stepped:
-		case <-time.After(wait):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// pass holds nothing in a cluster with no mirror, whose recovery would have to boot a member anyway.
-func (l *laps) pass(bytes int64) (wait time.Duration, stepped <-chan struct{}) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if time.Since(l.mirrored) > tellFor {
-		l.lead.Excuse()
-	}
-	if wait = l.lead.Pass(bytes, time.Since(l.opened)); wait > 0 && l.stepped == nil {
-		l.stepped = make(chan struct{})
-	}
-	return wait, l.stepped
-}
-
-func (l *laps) noteMirrored() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.mirrored = time.Now()
-}
-
-// tell gives followers the archive's end, and the leader word of a mirror. It uses fields that neither Raft nor an earlier
-// release reads in those messages.
-func (l *laps) tell(messages []*raftpb.Message) {
+// tellFollowers uses a field that neither Raft nor an earlier release reads in an append.
+func (l *laps) tellFollowers(messages []*raftpb.Message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if time.Since(l.lapped) > tellFor {
@@ -152,17 +84,13 @@ func (l *laps) tell(messages []*raftpb.Message) {
 	for _, m := range messages {
 		if m.GetType() == raftpb.MsgApp && l.archivedIn == fleet.Term(m.GetTerm()).Generation() {
 			m.Vote = new(uint64(l.archived))
-		} else if m.GetType() == raftpb.MsgAppResp && time.Since(l.mirrored) <= tellFor {
-			m.Commit = new(uint64(1))
 		}
 	}
 }
 
-func (l *laps) hear(m *raftpb.Message) {
+func (l *laps) hearLeader(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgApp && m.GetVote() != 0 {
 		l.hearArchived(fleet.Term(m.GetTerm()).Generation(), fleet.Index(m.GetVote()))
-	} else if m.GetType() == raftpb.MsgAppResp && m.GetCommit() != 0 {
-		l.noteMirrored()
 	}
 }
 
@@ -188,9 +116,6 @@ func (m *member) announceLaps(ctx context.Context) {
 		laps.mu.Lock()
 		end := laps.due
 		laps.mu.Unlock()
-		if len(m.log.Load().set.Status()) > 0 {
-			laps.noteMirrored()
-		}
 		committing, cancel := context.WithTimeout(ctx, pace.ChoreEvery)
 		_, _ = awaitSaved(committing, uint64(end)) // or it may never be committed
 		cancel()

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"requorum/internal/core/fleet"
-	"requorum/internal/core/intake"
 )
 
 func TestAFollowerLearnsWhereARecoverysMirrorsMayBegin(t *testing.T) {
@@ -19,9 +18,9 @@ func TestAFollowerLearnsWhereARecoverysMirrorsMayBegin(t *testing.T) {
 	replicate := func(from, to uint64) {
 		for i := from; i <= to; i++ {
 			m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: &term, Entries: []*raftpb.Entry{{Term: &term, Index: new(i), Data: data}}}
-			leader.tell([]*raftpb.Message{m})
+			leader.tellFollowers([]*raftpb.Message{m})
 			leader.saved(m.Entries)
-			follower.hear(m)
+			follower.hearLeader(m)
 			follower.saved(m.Entries)
 		}
 	}
@@ -37,42 +36,6 @@ func TestAFollowerLearnsWhereARecoverysMirrorsMayBegin(t *testing.T) {
 	leader.hearArchived(2, 22)
 	replicate(23, 23)
 	require.EqualValues(t, 16, follower.enough(), "and a whole lap, for the voters that were a little behind")
-}
-
-func TestALeaderHoldsLargeWritesForTheArchiveOnlyIfSomeMemberHasAMirror(t *testing.T) {
-	for _, mirrored := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			term, data := uint64(fleet.Generation(1).FirstTerm()), make([]byte, 1<<20)
-			var leader, follower laps
-			leader.open()
-			if mirrored {
-				follower.noteMirrored()
-			}
-			var index uint64
-			write := func(data []byte) (held time.Duration) {
-				began := time.Now()
-				require.NoError(t, leader.admit(t.Context(), data))
-				index++
-				entries, answer := []*raftpb.Entry{{Term: &term, Index: new(index), Data: data}}, &raftpb.Message{Type: raftpb.MsgAppResp.Enum()}
-				leader.saved(entries)
-				follower.saved(entries)
-				follower.tell([]*raftpb.Message{answer})
-				leader.hear(answer)
-				return time.Since(began)
-			}
-			for range 4 + intake.MostLead>>20 {
-				require.Zero(t, write(data))
-				if index == 4 {
-					leader.hearArchived(1, 4)
-				}
-			}
-			require.Zero(t, write(data[:100]))
-			const step = 100 * time.Millisecond
-			timer := time.AfterFunc(step, func() { leader.hearArchived(1, 8) })
-			defer timer.Stop()
-			require.Equal(t, map[bool]time.Duration{true: step}[mirrored], write(data))
-		})
-	}
 }
 
 func TestABusyLogIsArchivedForEachMebibyteButOnlyOnceASecond(t *testing.T) {

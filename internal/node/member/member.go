@@ -211,7 +211,7 @@ func open(c Config) (*member, error) {
 	m.node.port.ticks.wakes.doubt, m.node.port.ticks.wakes.long = m.aside.doubt, lateWake
 	m.manifest.Store(&manifest)
 	m.node.port.share.open()
-	m.node.port.laps.open()
+	m.node.port.laps.ended = make(chan struct{}, 1)
 	m.others = peering.Others{Client: rpc.NewClient(creds, pki.Member), Self: m.node.identity, Membership: m.node.membership}
 	m.node.self.Store(&c.Identity)
 	if err := m.node.standby.open(c.Volume); err != nil {

@@ -181,7 +181,7 @@ func (p *raftPort) Step(ctx context.Context, m *raftpb.Message) error {
 	p.hearing.hear(m)
 	p.leaders.hear(m)
 	p.share.hearFollower(m)
-	p.laps.hear(m)
+	p.laps.hearLeader(m)
 	if p.unapplied.refuses(m) {
 		return nil
 	}
@@ -196,7 +196,7 @@ func (p *raftPort) step(ctx context.Context, m *raftpb.Message) error {
 			data = m.Entries[0].GetData()
 		}
 		return p.enter(&proposal{ctx: ctx}, func(ctx context.Context) error {
-			if err := p.admit(ctx, data); err != nil {
+			if err := p.share.admit(ctx, data); err != nil {
 				return err
 			}
 			return p.inTurn(ctx, data, func(ctx context.Context) error { return p.logins.InTurn(ctx, m, p.Node.Step) })
@@ -232,7 +232,7 @@ func (s portSender) Send(messages []*raftpb.Message) {
 	if !s.port.frozen() {
 		markHeartbeats(messages)
 		s.port.share.tellLeader(messages)
-		s.port.laps.tell(messages)
+		s.port.laps.tellFollowers(messages)
 		s.Transporter.Send(s.repeats.without(messages, time.Now()))
 	}
 }

@@ -69,20 +69,12 @@ func (p *raftPort) propose(ctx context.Context, data []byte) error {
 	}
 	return p.enter(entry, func(ctx context.Context) error {
 		if ofTenant(ctx) && p.leaders.leads() {
-			if err := p.admit(ctx, data); err != nil {
+			if err := p.share.admit(ctx, data); err != nil {
 				return err
 			}
 		}
 		return p.inTurn(ctx, data, hand)
 	})
-}
-
-// admit holds a proposal at the leader until the archive and the disks can take it.
-func (p *raftPort) admit(ctx context.Context, data []byte) error {
-	if err := p.share.admit(ctx, data); err != nil {
-		return err
-	}
-	return p.laps.admit(ctx, data)
 }
 
 // inTurn hands a proposal on once nothing holds it back.

@@ -23,6 +23,7 @@ const alarmWait = 250 * time.Millisecond
 func (m *machine) handleWills(mux *http.ServeMux) {
 	api.MakeStandby.Handle(mux, m.makeStandby)
 	api.ShowWill.Handle(mux, func(context.Context, message.Word) (rpc.None, error) { return rpc.None{}, nil })
+	api.NameHeir.Handle(mux, func(context.Context, fleet.Identity) (rpc.None, error) { return rpc.None{}, nil }) // the model has no gateway to tell
 	api.TellHeir.Handle(mux, m.hearWord)
 }
 

@@ -104,7 +104,9 @@ func (l *Log) Entries(first, end, room uint64) ([]*raftpb.Entry, error) {
 	older := l.onDisk()
 	if fleet.Index(first) <= older.Base.Index || fleet.Index(first) > older.Last.Index {
 		defer l.mu.Unlock()
-		return l.MemoryStorage.Entries(first, end, room)
+		// Raft keeps its last batch until the next write. A part of the memory's own list would keep all of that list, and so all that is shed.
+		entries, err := l.MemoryStorage.Entries(first, end, room)
+		return slices.Clone(entries), err
 	}
 	var recent []*raftpb.Entry
 	var err error

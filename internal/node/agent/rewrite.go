@@ -25,6 +25,7 @@ func (a *agent) rewrite(ctx context.Context, req message.RewriteRequest) (rpc.No
 	}
 	defer release()
 	defer s.askers.join()()
+	a.grant.expire() // a cluster that is made after a backup key was added must store nothing without it
 	// A restore takes as long as it takes, so only the caller can judge when to stop waiting.
 	return inTurn(ctx, a, s, false, func() (rpc.None, error) {
 		defer a.glance(s)

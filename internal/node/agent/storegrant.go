@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -36,7 +37,8 @@ func (a *agent) openStore(ctx context.Context) (*backup.Store, error) {
 // after a restart while they are away.
 type storeGrant struct {
 	*leasing.Operators
-	dir string
+	dir     string
+	expired atomic.Bool
 
 	mu    sync.Mutex
 	grant message.StoreGrant
@@ -75,12 +77,8 @@ func placeOf(dir string) string {
 	return fmt.Sprintf("%.36s %d %d", boot, stat.Dev, stat.Ino)
 }
 
-// expire has the next use ask the operators.
-func (g *storeGrant) expire() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.asked = time.Time{}
-}
+// expire has the next use ask the operators. It does not wait for a question that is under way.
+func (g *storeGrant) expire() { g.expired.Store(true) }
 
 // Grant asks the operators if it has not lately, and goes on with what it has if none answers.
 func (g *storeGrant) Grant(ctx context.Context) message.StoreGrant {
@@ -90,7 +88,7 @@ func (g *storeGrant) Grant(ctx context.Context) message.StoreGrant {
 	if g.unanswered && rpc.Caller(ctx).Role == pki.Operator {
 		fresh = silenceFresh
 	}
-	if time.Since(g.asked) < fresh {
+	if !g.expired.Swap(false) && time.Since(g.asked) < fresh {
 		return g.grant
 	}
 	grant, err := g.StoreGrant(ctx)

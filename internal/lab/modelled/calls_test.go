@@ -17,7 +17,7 @@ import (
 var unmodelled = map[string][]string{
 	"a modelled heir calls no other agent, and no ledger is rebuilt": {"AwaitAlarm", "ExpectHeir", "FreezeForHeir", "ReadTailForHeir", "RejoinForHeir", "SealMirrorForHeir", "SurveyVolume"},
 	"it is between machines, and the model does that in memory":      {"FollowFloors", "KeeperLink", "ReadOwnMirror"},
-	"only a ledger that is in doubt or is rebuilt asks":              {"ClaimLedger", "GetInventory", "ListDeletionOrders", "ListDeletions", "ListMirrors", "ListRevoked", "RaiseLedgerFloor", "ReadPolicy", "ReadRecordCopy"},
+	"only a ledger that is in doubt or is rebuilt asks":              {"GetInventory", "ListDeletionOrders", "ListDeletions", "ListMirrors", "ListRevoked", "RaiseLedgerFloor", "ReadPolicy", "ReadRecordCopy"},
 	"a modelled fleet has the newest version":                        {"AskRelease"},
 	"nobody is revoked":                                 {"TellRevoked"},
 	"it needs data, or a backup store":                  {"CompareLog", "Feed", "FillArchive", "ListRestoredRows", "PackVolume", "ReadOldCommit", "Reconstruct", "SalvageVolume", "ShowOldWrites", "Stop", "StoreBridge", "StoreSealed", "StoreWholeBridge", "TakeBackup"},

@@ -64,6 +64,21 @@ In six shortened storms of a slightly earlier build on a calm host, three of the
 
 The operators wait 0.15 s before they judge a zone to be down. After that, all the recoveries, elections and clients share one host's cores and disk. [The journal](a-storm-on-one-disk.md) says where the time goes.
 
+### At commit 592f6f2f
+
+Commit 592f6f2f and release 0.1 took turns on the 32-core host, with the seeds 941 to 943. No acknowledged write was lost in the five runs that ended.
+
+| | now | release 0.1 |
+| --- | --- | --- |
+| Withheld CPU, s | 984, 2, 2 | 1,281, 4, 2 |
+| Time to writable: p50, s | Cut short, 0.28, 0.38 | 53, 0.42, 0.37 |
+| **Time to writable: p99, s** | **Cut short, 0.31, 0.51** | **79, 0.48, 0.39** |
+| The p99 of the clusters that kept quorum, s | Cut short, 0.31, 0.41 | 80, 0.48, 0.22 |
+| Requests that failed at the gateway | Cut short, 19, 27 | 5,172, 19, 25 |
+| 99% are back at full size, s | Over 140, 70, 55 | 130, 73, 54 |
+
+The first version ran three times in turn with `storm-zonal` and `two-zones`. The host withheld 253 to 531 s of CPU from its runs, and under 30 s from those in between. So withheld CPU may follow from a jam as well as cause one.
+
 ### Against other ways to recover
 
 [The contenders](../../docs/reference/scenarios.md#the-contenders) recover stock etcd from the same storm, and are told of the fault after 150 ms. Each ran once on one host, at commit 933be5c, with `--seed 901 --contender NAME`. Requorum's first version, 867abec, ran in its own simulation, which is [an easier one](a-truer-world.md).

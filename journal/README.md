@@ -245,6 +245,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [A check of offers, backlogs and streamed copies](decisions/a-check-of-offers-and-backlogs.md). The same again, with a review of the tests that were changed.
 - [A check of heirs, branches, rotations and rollouts](decisions/a-check-of-heirs-branches-and-rotations.md). The same, with heirs that die unrecorded, claims back and forth, and retired certificates.
 - [A check of the key store and of admission](decisions/a-check-of-the-key-store-and-admission.md). A twin of stock etcd, real power cuts and floods, and the two faults that they found.
+- [A check of release 0.2](decisions/a-check-of-0.2.md). Wills with overrides and rebuilds, standby clusters and the gateway that retries, and the second writer that it found.
 - [A review of changed tests](decisions/a-review-of-changed-tests.md). Which tests became looser as bugs were fixed.
 - [A second review of changed tests](decisions/a-second-review-of-changed-tests.md). The same, for later fixes.
 - [A third](decisions/a-third-review-of-changed-tests.md), [a fourth](decisions/a-fourth-review-of-changed-tests.md), [a fifth](decisions/a-fifth-review-of-changed-tests.md) and [a sixth](decisions/a-sixth-review-of-changed-tests.md). The same again.

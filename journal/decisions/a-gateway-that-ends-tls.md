@@ -18,6 +18,9 @@ Times on that host are noise, so only counts are given. Every history check pass
 | A crowd of 1,000: failed at the gateway, of 450; the crowd's writes that were tried again | 4; 1 | 0; 0 |
 | The gateway's CPU, and its peak memory | 0.9 s, 95 MB | 4.2 s, 345 MB |
 
+On 32 cores, one `storm` of 31335157 failed 29 requests at the gateway with `pass` and 3 with `retry`, so the aim of none was missed. Its p99 time to writable was 0.38 s and 0.46 s.
+`storm-crowd` has no figure for either: its runs were ended after 170 s, and the one with `retry` had recovered a cluster needlessly. So nothing shows that `retry` suits thousands of clients.
+
 - **`retry` is better** for an application that speaks gRPC and takes a failed write badly: a counter, a queue, a job that stops at its first error, or a client
   library that does not resume its watches. It needs gateways whose hosts are trusted with the data.
 - **`pass` is better** for everybody else. Kubernetes already copes with a failed write. Patroni speaks JSON, and gains nothing.
@@ -83,7 +86,7 @@ and the result is given if no election has come between the copies. That covers 
 
 ## What a separate check found
 
-It recorded clients through 40 faults and 5 overrides on real hosts, with 29,000 writes. None was applied twice, no watch had a gap, and no call had the wrong rights.
+It recorded clients in four runs on real hosts, with power cuts, 9 overrides, a rotation and about 60,000 acknowledged writes. It did not cover Kubernetes. None was applied twice, no watch had a gap, and no call had the wrong rights.
 But unanswered renewals were kept in a map, on the guess that every client matches a reply by its lease's ID. So they were resent in any order, and a client that pairs replies
 with requests by position took another lease's TTL for its own, five times in one run. They are now a queue (`TestUnansweredRenewalsAreSentAgainInTheirOrder`).
 

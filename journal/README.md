@@ -264,6 +264,7 @@ To follow the main job, read [its number](decisions/main-job.md), [a survivor th
 - [Tests that were eased before the release](decisions/eased-tests.md). Tests that had been weakened, and their repair.
 - [What intermittent failures were hiding](decisions/intermittent-failures.md). What flaky tests were hiding.
 - [A faster CI](decisions/a-faster-ci.md). From 38 minutes to 15.
+- [CI on eight cores](decisions/ci-on-eight-cores.md). What stayed in CI, what needs a larger machine, and what that costs.
 - [Tests in simulated time](decisions/tests-in-simulated-time.md). A network and a clock that tests replace, five minutes on two cores, and CI's stages in turn.
 - [The tests on two cores](decisions/two-cores.md). The tests on a small machine.
 - [One writer of a cluster's record](decisions/one-writer-of-a-record.md). Pauses and findings as the planner's inputs.

@@ -15,7 +15,7 @@
 
 ## What the runs found
 
-The first two runs of each set failed. Those on eight cores ran beside other work.
+The first three runs of each set failed, each on other tests. **The large set has not yet passed as a whole,** though its seeds and the drill on Kubernetes passed in both runs that had them. A quiet run of `.ci/run` takes a little over half an hour.
 
 | failure | cause | what was done |
 | --- | --- | --- |
@@ -24,3 +24,5 @@ The first two runs of each set failed. Those on eight cores ran beside other wor
 | A segment was stored in the clear, in a fleet with a backup key | An agent kept the operators' last answer for 10 s, and the key had just been added | Fixed in the product, with a test that failed without it |
 | An archive had a gap after all members were replaced | The VM's disk had less room than a machine's reserve, so logs were not held for the archive. That is inferred from the logs | The large set needs over 20 GiB free, or a small file system of its own |
 | An idle cluster's last revision could not be restored by its number | By reading, a segment can be stored under the revision before its last write, and nothing follows it to correct that | Open, and in the known issues |
+| A burst of 80 large puts had one refused, under the race detector | Not reproduced. By reading, a call with no time-out is refused only if its wait would pass 30 s, or if writes have been timing out. Seven other tests shared the cores | The test runs by itself now, with every check unchanged |
+| Three fleet tests failed on a VM that had lost a third of its CPU | Not traced | Open, and in the known issues |

@@ -85,9 +85,9 @@ func awaitMeter(t *testing.T, meter func() float64, want func(float64) bool) {
 	require.Eventually(t, func() bool { return want(meter()) }, soon, 5*time.Millisecond)
 }
 
+// It runs by itself. A member that other tests have starved is overloaded by this burst, and is then right to refuse some of it.
 func TestABurstOfLargePutsWaitsUnreadAndNoneIsRefused(t *testing.T) {
 	slow.Test(t)
-	t.Parallel()
 	puts := 300
 	if testing.Short() {
 		puts = 80
